@@ -526,7 +526,7 @@ paths:
       x-scope: admin
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/CloseOrder" } } }
       responses:
         "200":
           description: The order is on the member's disk
@@ -1297,6 +1297,10 @@ components:
         most_owned:
           description: For a member that leaves, by asset number. An asset that is not listed has the limit 0.
           additionalProperties: { $ref: "#/components/schemas/Amount" }
+        despite:
+          description: For a member that leaves, what would otherwise have its approval refused.
+          type: array
+          items: { enum: [pending, unseen_deposits] }
     Terms:
       type: object
       required:
@@ -1409,15 +1413,16 @@ components:
             obstacle: { type: [string, "null"] }
         amendment:
           type: [object, "null"]
-          required: [manifest, step, waiting_for, obstacle]
+          required: [manifest, step, waiting_for, obstacle, refuses_transfers]
           properties:
             manifest: { $ref: "#/components/schemas/Bytes32" }
             step: { enum: [approving, agreed, announcing, turning, retiring] }
             waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
             obstacle: { type: [string, "null"] }
+            refuses_transfers: { type: boolean, description: "This member takes no transfer for now, so use another." }
         close_held_by:
           description: Why this member would start no close by itself just now.
-          enum: [replaced, unvouched, loading, postponed, null]
+          enum: [replaced, unvouched, loading, postponed, no_ledger, null]
         closed_by:
           description: The members that say that they decided to close the head.
           type: array
@@ -1559,6 +1564,16 @@ components:
       additionalProperties: false
       properties:
         confirm: { $ref: "#/components/schemas/Bytes32" }
+    CloseOrder:
+      description: "`confirm` is the head's id."
+      type: object
+      required: [confirm]
+      additionalProperties: false
+      properties:
+        confirm: { $ref: "#/components/schemas/Bytes32" }
+        least_snapshot:
+          description: The lowest snapshot to close on. Without it, a node that may lack the newest answers `confirmation_needed`.
+          $ref: "#/components/schemas/Count"
     Postponement:
       type: object
       required: [blocks]

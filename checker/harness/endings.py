@@ -140,7 +140,8 @@ class Ending:
         await self._vanish(self.others)
         await asyncio.sleep(2)
         await self._stop_the_clock()
-        await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head})
+        # The survivor may have restarted, and the record's checks judge the snapshot that it closes on.
+        await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head, "least_snapshot": 0})
 
     async def stalled_turn(self) -> None:
         await asyncio.sleep(3)

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{CloseHold, Condition, Status};
+use headwater_client::api::{Condition, Status};
 use headwater_files::fingerprint;
 use headwater_format::Sum;
 use serde_json::json;
@@ -27,6 +27,9 @@ pub struct Args {
     /// Close nothing: put off this member's own close after a stall, by this many blocks from now.
     #[arg(long, value_name = "BLOCKS", conflicts_with_all = ["cooperative", "wait"])]
     postpone: Option<u64>,
+    /// Close only on this snapshot or a later one. A node that has not heard every peer since it started needs it.
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["cooperative", "postpone"])]
+    least_snapshot: Option<u64>,
     #[command(flatten)]
     node: NodeArgs,
 }
@@ -40,16 +43,14 @@ async fn close(args: Args, out: Output) -> Result<()> {
     let status = client.status().await?;
     status.history.possible_loss().inspect(|advice| out.progress(advice));
     let status = status.member;
-    if let Some(hold @ CloseHold::Unvouched) = status.close_held_by {
-        out.progress(format_args!("this member would start no close by itself: {hold}"));
-    }
     if args.postpone.is_none() && !args.yes {
         confirm(&status, out)?;
     }
-    let accepted = match args.postpone {
-        Some(blocks) => client.postpone(blocks).await?,
-        None if args.cooperative => client.end(status.head).await?,
-        None => client.close(status.head).await?,
+    let accepted = match (args.postpone, args.least_snapshot) {
+        (Some(blocks), _) => client.postpone(blocks).await?,
+        _ if args.cooperative => client.end(status.head).await?,
+        (_, Some(least)) => client.close_from(status.head, least).await?,
+        (_, None) => client.close(status.head).await?,
     };
     let is_closing = args.postpone.is_none() && !args.cooperative;
     ensure!(

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, read_key, read_manifest, write_new};
 use headwater_format::Address;
-use headwater_guard::fuel_plan;
+use headwater_guard::{dearer, fuel_plan};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_node::{GROUP_SIZE, check_peer_address, member_of};
@@ -109,7 +109,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             .to_owned(),
     };
     let fuel_address = Address::owner_only(fuel_key.public());
-    let fuel: u64 = fuel_plan(&manifest.terms).iter().sum();
+    // A key that comes in by an amendment may have to pay the fee from before it.
+    let before = manifest.at(manifest.edition().saturating_sub(1));
+    let is_new = before.members.iter().all(|card| card.keys.fuel != fuel_key.public());
+    let priced = if is_new { dearer(before, &manifest) } else { &manifest };
+    let fuel: u64 = fuel_plan(&priced.terms).iter().sum();
     out.result(
         &json!({
             "file": files[0], "files": files, "member": member, "fingerprint": fingerprint,

@@ -1,5 +1,7 @@
 //! Operators amend a running head with the commands, while its members go on paying.
 
+mod exits;
+
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -226,10 +228,9 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
 
     net.members().for_each(|(_, process)| process.kill());
     let kit = net.root().join("old-kit.json");
-    for key in ["head.key", "new-head.key"] {
-        let exit = format!("exit {} --key {key} {ledger} --dry-run", kit.display());
-        assert_fails(&folder, &exit, "give the funds key");
-    }
+    let exit = |key| format!("exit {} --key {key} {ledger} --dry-run", kit.display());
+    assert_fails(&folder, &exit("head.key"), "give the funds key");
+    assert_eq!(run(&folder, &exit("new-head.key"))["forecast"]["member"], 1);
     assert_eq!(exit_with_old_kit(&net, 1, "fuel.key"), DEPOSIT + paid.len() as u64);
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, Status};
+use headwater_client::api::{Condition, Owed, Status};
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
 use headwater_format::{Entry, Output};
 use headwater_ledger_net::LedgerClient;
@@ -137,8 +137,9 @@ async fn a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it() -> Re
 
     let before = net.client(member(0))?.status().await?.member.saved;
     let stalls = async {
-        let is_withheld = |it: &Status| it.certified > Some(before);
-        assert_eq!(net.wait_for_status(member(1), is_withheld).await.saved.max(before), before);
+        net.wait_for_status(member(1), |it| it.condition == Condition::Stalled).await;
+        let is_withheld = |it: &Status| it.owed.iter().any(|debt| debt.what == Owed::Seal);
+        assert_eq!(net.wait_for_status(member(0), is_withheld).await.saved, before);
         wait_for_lapse(&net, member(1)).await;
     };
     tokio::select! {

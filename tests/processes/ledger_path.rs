@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::support::{Net, background, member, spec, wait_for_log};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Passes {
+pub enum Passes {
     All,
     OnlyReads,
     /// Ends all connections but the poll's, and lets no new one be made.
@@ -26,7 +26,17 @@ async fn behind_gateway() -> Result<(Net, watch::Sender<Passes>)> {
     // Too long to miss on a slow machine.
     let mut spec = spec(2);
     spec.terms.window_blocks = 900;
-    let (net, listener) = (Net::lay_out(Plan::new(spec)?), TcpListener::bind("127.0.0.1:0").await?);
+    let net = Net::lay_out(Plan::new(spec)?);
+    let gateway = put_behind_gateway(&net).await?;
+    net.start_ledger().await?;
+    net.start_members()?;
+    net.fund().await;
+    Ok((net, gateway))
+}
+
+/// For member 1, from its next start on.
+pub async fn put_behind_gateway(net: &Net) -> Result<watch::Sender<Passes>> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
     let (direct, path) = (net.plan().ledger_url(), net.folder(member(1)).join("node.toml"));
     let url = format!("http://localhost:{}", listener.local_addr()?.port());
     std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &url))?;
@@ -38,10 +48,7 @@ async fn behind_gateway() -> Result<(Net, watch::Sender<Passes>)> {
             }
         }
     });
-    net.start_ledger().await?;
-    net.start_members()?;
-    net.fund().await;
-    Ok((net, gateway))
+    Ok(gateway)
 }
 
 async fn pass_on(

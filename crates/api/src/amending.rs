@@ -12,6 +12,20 @@ pub struct Approval {
     /// The most that this member may still own when all agree, if it leaves.
     #[serde(default)]
     pub most_owned: Amounts,
+    /// What would otherwise have a leaver's approval refused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub despite: Vec<LeaversRisk>,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaversRisk {
+    /// It has answered `pending` to transfers that nobody will offer once it has left.
+    Pending,
+    /// More deposits wait on the ledger than a view lists, and any of the rest may pay it.
+    UnseenDeposits,
 }
 
 #[derive(
@@ -52,12 +66,15 @@ pub struct AmendmentStatus {
     pub waiting_for: Vec<usize>,
     /// Why this member's own approval does not count yet.
     pub obstacle: Option<String>,
+    /// This member takes no transfer for now, so clients must use another.
+    #[serde(default)]
+    pub refuses_transfers: bool,
 }
 
 impl crate::NodeStatus {
     /// The amendment's step, and whom it waits for.
     pub fn amendment_in_words(&self) -> Option<String> {
-        let AmendmentStatus { manifest, step, waiting_for, obstacle } =
+        let AmendmentStatus { manifest, step, waiting_for, obstacle, .. } =
             self.member.amendment.as_ref()?;
         let mut text =
             format!("The manifest {} is at {}.", manifest.fingerprint(), step.describe());

@@ -10,6 +10,17 @@ pub struct Confirmation {
     pub confirm: Option<HeadId>,
 }
 
+/// An operator's order to close the head.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CloseOrder {
+    /// As in a [`Confirmation`].
+    pub confirm: Option<HeadId>,
+    /// The lowest snapshot to close on. A node that may lack the newest needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub least_snapshot: Option<u64>,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Postponement {

@@ -102,13 +102,16 @@ pub enum CloseHold {
     #[error("a newer process has taken its place")]
     Replaced,
     #[error(
-        "it has not heard from every peer since it started, so it may lack the newest snapshot"
+        "it has not heard from every peer, and its watchtower, since it started, so it may lack \
+         the newest snapshot"
     )]
     Unvouched,
     #[error("it has yet to read its own log")]
     Loading,
     #[error("its operator has postponed that")]
     Postponed,
+    #[error("it does not get through to the main ledger, which may be all that stalls the head")]
+    NoLedger,
 }
 
 /// A member that decided by itself to close the head. The main ledger does not record that.

@@ -9,4 +9,4 @@ mod stored_checkpoint;
 
 pub use headwater_state::Pages;
 pub use pay::{pay_all, pay_lists, pay_page};
-pub use rebuild::{final_state, rebuild};
+pub use rebuild::{final_state, newest, rebuild};

@@ -30,6 +30,17 @@ pub fn rebuild(
     reach(manifest, last, (pages, archive), |it| it.other_owners == last.other_owners)
 }
 
+/// As far as the data goes. That has each list of withdrawals up to there which is still unpaid.
+pub fn newest(
+    manifest: &Manifest,
+    data: Option<&Path>,
+    archive: Option<&Archive>,
+) -> Result<Pages> {
+    let beyond_all = Header { number: u64::MAX, ..Header::first(manifest.first()) };
+    let pages = start(manifest, &beyond_all, data)?;
+    reach(manifest, &beyond_all, (pages, archive), |_| true)
+}
+
 /// Every entry and record under `last`, for reading only.
 pub fn final_state(
     manifest: &Manifest,

@@ -398,6 +398,14 @@ impl Client {
         self.json(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) })).await
     }
 
+    /// As [`Self::close`], unless the member lacks that snapshot. One that has not heard every peer
+    /// since it started takes only this order.
+    pub async fn close_from(&self, head: HeadId, least_snapshot: u64) -> Result<Accepted, Error> {
+        let (confirm, least_snapshot) = (Some(head), Some(least_snapshot));
+        let order = headwater_api::CloseOrder { confirm, least_snapshot };
+        self.json(self.post("/v1/head/close").json(&order)).await
+    }
+
     /// Proposes to end the head with no window. `head` confirms it.
     pub async fn end(&self, head: HeadId) -> Result<Accepted, Error> {
         self.json(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) })).await

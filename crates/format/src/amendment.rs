@@ -45,7 +45,9 @@ pub enum Changing {
 
 /// The order of a head's certificates. Old keys can still sign old manifests' headers, with any
 /// number, so the edition comes first.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Rank {
     pub edition: u32,
     pub number: u64,
@@ -83,5 +85,10 @@ impl Header {
 impl Certificate {
     pub fn rank(&self) -> Rank {
         self.header.rank()
+    }
+
+    /// Whether this is the one to keep, and to close with. Never compare their numbers for that.
+    pub fn outranks(&self, other: Option<&Self>) -> bool {
+        Some(self.rank()) > other.map(Self::rank)
     }
 }

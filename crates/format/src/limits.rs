@@ -43,3 +43,6 @@ pub const MAX_EDITIONS: u32 = 256;
 
 /// The most offers that one read can name. So many fit a URL.
 pub const MAX_NAMED_OFFERS: usize = 100;
+
+/// A view lists every deposit that the head could take, unless it lists at least this many.
+pub const SURELY_LISTED_DEPOSITS: usize = 240;

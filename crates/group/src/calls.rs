@@ -134,7 +134,7 @@ impl Calls {
     }
 
     pub fn request(&mut self, ticket: Ticket, request: Request, out: &Dispatch) {
-        if request == Request::Close && !mutant("close-without-deadline") {
+        if request.is_close() && !mutant("close-without-deadline") {
             self.close_deadlines.add(ticket, self.deadline_us(out));
         }
         if request.is_read() && !mutant("read-without-deadline") {
@@ -151,8 +151,11 @@ impl Calls {
     }
 
     /// An operator's close that no leader has committed in time.
-    pub fn take_overdue_close(&mut self, out: &mut Dispatch) -> Option<Ticket> {
-        self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket).then_some(0), out)
+    pub fn take_overdue_close(&mut self, out: &mut Dispatch) -> Option<Calling> {
+        let is_open = |ticket| self.open.contains_key(&ticket).then_some(0);
+        let ticket = self.close_deadlines.pop(is_open, out)?;
+        let Open::Request(request) = &self.open[&ticket] else { return None };
+        Some(Calling::Request(ticket, request.clone()))
     }
 
     /// A read that has found no leader in time. This node's own history may answer it.

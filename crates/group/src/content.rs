@@ -299,9 +299,7 @@ impl Content {
                 *self = Self::new(std::mem::take(&mut self.facts), *base);
                 if goes_back { Admitted::GoesBackTo(*base) } else { Admitted::New }
             }
-            Record::Best(it) => {
-                new_if(facts.best.as_ref().is_none_or(|b| b.number() < it.number()))
-            }
+            Record::Best(it) => new_if(it.outranks(facts.best.as_deref())),
             Record::Holds(holds) => new_if(!holds.is_empty() && *holds != facts.holds),
             Record::Pending { replaces, chunks } => new_if(!*replaces || *chunks != facts.pending),
             Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),

@@ -1,6 +1,7 @@
 //! What each node tells the others about itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::Rank;
 use headwater_head::{CloseHold, CloseReason, NodeRole, NodeTrouble};
 
 use crate::leaderless::Waited;
@@ -21,7 +22,7 @@ pub(crate) struct Health {
     pub certified: u64,
     pub synced: u64,
     /// Of the certificate that it would contest with, which may be ahead of its log.
-    pub best: Option<u64>,
+    pub best: Option<Rank>,
     /// It has for a while been able to take no entries, and with them no certificates.
     pub is_adrift: bool,
     /// It has all history from this round on, and whether it may yet get more.
@@ -43,6 +44,8 @@ pub(crate) struct Health {
     pub closes_because: Option<CloseReason>,
     /// Since it started, by itself or through its mates.
     pub has_heard_peers: bool,
+    /// The edition whose members it takes for the peers.
+    pub seating: u32,
     /// The mates that may inherit that from this node alone.
     pub vouches_for: [Option<NodeId>; 2],
 }

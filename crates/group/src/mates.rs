@@ -387,6 +387,7 @@ mod tests {
         close_hold: None,
         closes_because: None,
         has_heard_peers: false,
+        seating: 0,
         vouches_for: [None; 2],
         is_disk_hung: false,
         has_both_mates: false,

@@ -4,7 +4,8 @@
 //! clock, and honest duplicates lose in the queue without paying.
 
 use headwater_format::{
-    Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase, Terms, UNBROKEN_RUN_BLOCKS,
+    Certificate, FuelEntry, HeadOnLedger, HeadView, Manifest, Operation, Phase, Rank,
+    UNBROKEN_RUN_BLOCKS,
 };
 use headwater_mutants::mutant;
 
@@ -22,14 +23,14 @@ const SAFE_TURN_BLOCKS: u64 = UNBROKEN_RUN_BLOCKS + 1;
 /// A contest between turns needs its own fee, the last turn's, and one for pages.
 const FEES_BETWEEN_TURNS: u64 = 3;
 
-/// The number of the first contest of some kind that this guard offered.
+/// The rank of the first contest of some kind that this guard offered.
 #[derive(Default, Clone, Copy)]
-struct FirstContest(Option<u64>);
+struct FirstContest(Option<Rank>);
 
 impl FirstContest {
     /// False until the ledger has reached it, and again if a rollback erases that.
     fn is_on_chain(self, on_ledger: &HeadOnLedger) -> bool {
-        self.0.is_some_and(|number| number <= on_ledger.certificate.number())
+        self.0.is_some_and(|rank| rank <= on_ledger.certificate.rank())
     }
 }
 
@@ -97,7 +98,7 @@ impl Disputes {
             (&mut self.shown[turn], can_spare)
         };
         is_due.then(|| {
-            first.0.get_or_insert(certificate.number());
+            first.0.get_or_insert(certificate.rank());
             Operation::Contest { certificate: certificate.clone() }
         })
     }
@@ -118,9 +119,14 @@ fn pays_for_itself(
 }
 
 /// If it is enough, each dispute that remains can be built: one may spend every entry of the view.
-pub(crate) fn exit_fuel(view: &HeadView, terms: &Terms, best: Option<&Certificate>) -> ExitFuel {
-    let needs = dispute_fee(view, terms).saturating_mul(count_to_exit(view, best));
-    ExitFuel { has: total(&view.fuel), needs }
+pub fn exit_fuel(view: &HeadView, manifest: &Manifest, best: Option<&Certificate>) -> ExitFuel {
+    // A close costs the ledger's fee, and brings in that of its certificate's manifest.
+    let brought = best
+        .filter(|_| !view.shows_close())
+        .filter(|best| best.outranks(view.head.as_ref().map(|head| &head.certificate)));
+    let brought = brought.map_or(0, |it| manifest.at(it.header.edition()).terms.dispute_fee);
+    let fee = dispute_fee(view, &view.terms(manifest)).max(brought);
+    ExitFuel { has: total(&view.fuel), needs: fee.saturating_mul(count_to_exit(view, best)) }
 }
 
 /// The disputes that it takes to get paid from this tip, if no higher certificate turns up.

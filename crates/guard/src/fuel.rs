@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use headwater_format::{Address, Body, EntryId, FuelEntry, HeadView, Operation, Output, Terms};
+use headwater_format::{
+    Address, Body, EntryId, FuelEntry, HeadView, Manifest, Operation, Output, Terms,
+};
 
 /// Dispute fees kept aside. A lone member pays for a close, a contest and a settle, and a rollback
 /// gives back the fees that it erases. The rest is for pages, and for contests after restarts.
@@ -20,6 +22,11 @@ pub(crate) const MAX_FUEL_INPUTS: usize = 64;
 /// The final fuel that a member must have set aside before it signs.
 pub fn reserve_amount(terms: &Terms) -> u64 {
     RESERVE_DISPUTES * terms.dispute_fee
+}
+
+/// The one that fuel must go by while one replaces the other, as a dispute may cost either's fee.
+pub fn dearer<'a>(one: &'a Manifest, other: &'a Manifest) -> &'a Manifest {
+    std::cmp::max_by_key(one, other, |it| it.terms.dispute_fee)
 }
 
 /// What a dispute costs on this ledger.
@@ -186,12 +193,13 @@ impl FuelSplit {
         Self { reserve, working, shortfall, spare, has_reserve }
     }
 
-    /// Until its own reserve is there, it leaves that of the `present` fee alone.
+    /// Until its own reserve is there, it leaves that of the `present` fee alone. That is also
+    /// the fee that it keeps for `Settle`, or a member that cannot afford the next could not close.
     pub fn sparing(mut self, present: &Self) -> Self {
         let is_needed = |fuel: &mut FuelEntry| !self.has_reserve && present.reserve.contains(fuel);
         let spared: Vec<_> = self.working.extract_if(.., is_needed).collect();
         self.reserve.extend(spared);
-        self
+        Self { spare: present.spare, ..self }
     }
 
     pub fn has_reserve(&self) -> bool {

@@ -19,17 +19,19 @@ mod tower;
 
 use headwater_format::{
     BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, List, Manifest, Page,
-    Phase, SecretKey, Terms, Transfer,
+    Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
 };
+use headwater_mutants::mutant;
 
 use crate::bidding::{DutyOrder, Fees, Waits};
-use crate::dispute::{Disputes, exit_fuel};
+use crate::dispute::Disputes;
 use crate::fanout::Fanout;
 use crate::fuel::FuelSplit;
 use crate::funding::Funding;
 use crate::offering::Offering;
 
-pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, fuel_plan, pay_for, reserve_amount};
+pub use crate::dispute::exit_fuel;
+pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, dearer, fuel_plan, pay_for, reserve_amount};
 pub use crate::rival::{Rival, rival};
 pub use crate::tower::{Unwanted, supersedes};
 
@@ -87,6 +89,7 @@ pub struct Guard {
     manifest: Manifest,
     /// One that the owner has approved, and the ledger may not know.
     coming: Option<Manifest>,
+    is_taken_back: bool,
     awaits_joiners: bool,
     head: HeadId,
     /// An earlier process of the owner's may have paid a header from the reserve.
@@ -106,9 +109,9 @@ struct OfferInputs {
     tip: BlockRef,
     closing: bool,
     has_first: bool,
-    /// The best certificate's number, while a dispute needs it.
-    disputed: Option<u64>,
-    disputed_own: Option<u64>,
+    /// The best certificate's rank, while a dispute needs it.
+    disputed: Option<Rank>,
+    disputed_own: Option<Rank>,
     /// Once the best certificate has reached it.
     publish: [Option<u64>; 2],
     /// Its deposits credited and withdrawals made.
@@ -126,8 +129,8 @@ impl OfferInputs {
             tip: view.tip,
             closing: knows.closing,
             has_first: knows.first.is_some(),
-            disputed: best.filter(|best| in_dispute || best.last).map(|best| best.number),
-            disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::number),
+            disputed: best.filter(|best| in_dispute || best.last).map(|best| best.rank()),
+            disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::rank),
             publish: [knows.publish, knows.would_publish]
                 .map(|it| it.filter(|&least| best.is_some_and(|best| best.number >= least))),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
@@ -153,19 +156,29 @@ struct Context<'a> {
 impl<'a> Context<'a> {
     fn new(
         (manifest, coming): (&'a Manifest, Option<&'a Manifest>),
+        is_taken_back: bool,
         head: HeadId,
         view: &'a HeadView,
         knows: &'a Knowledge<'a>,
     ) -> Self {
-        let (terms, next) = (view.terms(manifest), coming.unwrap_or(manifest).terms);
+        let is_agreed = knows.best.is_some_and(|best| best.header.changing().is_some());
+        let wanted = coming.filter(|_| !is_taken_back || is_agreed);
+        let (terms, next) = (view.terms(manifest), wanted.unwrap_or(manifest).terms);
         let is_dearer = next.dispute_fee > terms.dispute_fee && !view.shows_close();
         let (fees, fuel) = (Fees::new(view, &terms), FuelSplit::new(view, &terms));
-        let (fuel_terms, fuel) = match is_dearer {
-            true => (next, FuelSplit::new(view, &next).sparing(&fuel)),
-            false => (terms, fuel),
+        let dearer = is_dearer.then(|| FuelSplit::new(view, &next).sparing(&fuel));
+        // A reserve that the key cannot afford would take all its working fuel, and serve nothing.
+        let (fuel_terms, fuel) = match dearer {
+            Some(dearer) if dearer.has_reserve() || !dearer.needs_more(&next, 0) => (next, dearer),
+            _ => (terms, fuel),
         };
         Self { manifest, coming, fuel_terms, head, view, knows, fees, fuel }
     }
+}
+
+fn announced_if_dearer(view: &HeadView) -> Option<&Manifest> {
+    let next = view.head.as_ref().filter(|_| !view.shows_close())?.announced()?;
+    (next.terms.dispute_fee > view.terms(next).dispute_fee).then_some(next)
 }
 
 impl Guard {
@@ -174,6 +187,7 @@ impl Guard {
         Self {
             head: manifest.head_id(),
             coming: None,
+            is_taken_back: false,
             awaits_joiners: false,
             may_have_borrowed: false,
             manifest,
@@ -193,7 +207,12 @@ impl Guard {
 
     /// The guard then sets fuel aside for its fee, and announces it once a header names it.
     pub fn expect(&mut self, manifest: Option<Manifest>) {
-        (self.coming, self.last_inputs) = (manifest, None);
+        (self.coming, self.is_taken_back, self.last_inputs) = (manifest, false, None);
+    }
+
+    /// It sets no fuel aside for the expected manifest any more, unless all agree on it even so.
+    pub fn take_back(&mut self) {
+        self.is_taken_back = true;
     }
 
     /// Puts the announcement off for a while, as a firm that joins has yet to catch up.
@@ -205,7 +224,20 @@ impl Guard {
 
     /// The member's head key under another manifest.
     pub fn add_key(&mut self, key: SecretKey) {
-        self.offering.closers.push(key);
+        if self.offering.closers.iter().all(|known| known.public() != key.public()) {
+            self.offering.closers.push(key);
+            self.last_inputs = None;
+        }
+    }
+
+    pub fn fuel_key(&self) -> PublicKey {
+        self.offering.fuel_key.public()
+    }
+
+    /// It offers nothing more on views that list another key's entries.
+    pub fn set_fuel_key(&mut self, key: SecretKey) {
+        (self.offering.fuel_key, self.offering.loan) = (key, Default::default());
+        self.last_inputs = None;
     }
 
     /// The transactions to send to the ledger now, the most pressing first.
@@ -214,13 +246,22 @@ impl Guard {
     /// at the same tip give only what is new or better.
     pub fn offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
         let inputs = OfferInputs::new(view, knows);
-        if self.last_inputs.as_ref() == Some(&inputs) || view.ledger != self.manifest.ledger {
+        if self.last_inputs.as_ref() == Some(&inputs)
+            || view.ledger != self.manifest.ledger
+            || view.fuel.first().is_some_and(|it| it.entry.address.owner != self.fuel_key())
+        {
             return Vec::new();
         }
         if let Some(newer) = view.manifest_after(&self.manifest) {
             self.manifest = newer.clone();
         }
-        let context = Context::new((&self.manifest, self.coming.as_ref()), self.head, view, knows);
+        let context = Context::new(
+            (&self.manifest, self.coming.as_ref()),
+            self.is_taken_back,
+            self.head,
+            view,
+            knows,
+        );
         let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
         let (offering, waits) = (&mut self.offering, &mut self.waits);
         if is_new_tip {
@@ -234,7 +275,7 @@ impl Guard {
             funding::offer_header(&context, head, offering, waits);
         }
         if knows.closing || view.shows_close() {
-            let needs = exit_fuel(view, &view.terms(&self.manifest), knows.best).needs;
+            let needs = exit_fuel(view, &self.manifest, knows.best).needs;
             reshape::offer_for_exit(&context, offering, needs);
         } else {
             reshape::offer(&context, offering, waits);
@@ -258,6 +299,9 @@ impl Guard {
                 funding::offer_refunds(&context, duty, offering, waits);
                 self.fanout.offer(&context, duty, offering);
             }
+        } else if is_new_tip && !mutant("only-members-pay-lists") {
+            // Those who stay may never pay what a firm withdrew before it left.
+            lists::offer(&context, DutyOrder::new(0, 1), offering, waits);
         }
         offering.take_outgoing()
     }
@@ -265,7 +309,13 @@ impl Guard {
     /// In place of [`Self::offers`], for someone who only pays a head's lists and pages. Call it once
     /// for each tip.
     pub fn payout_offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
-        let context = Context::new((&self.manifest, self.coming.as_ref()), self.head, view, knows);
+        let context = Context::new(
+            (&self.manifest, self.coming.as_ref()),
+            self.is_taken_back,
+            self.head,
+            view,
+            knows,
+        );
         self.offering.begin_tip(&context.fuel);
         self.waits.begin_tip(&context.fees);
         lists::offer(&context, DutyOrder::new(0, 1), &mut self.offering, &mut self.waits);
@@ -276,7 +326,17 @@ impl Guard {
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must
     /// sign no snapshot.
     pub fn has_reserve(&self, view: &HeadView) -> bool {
-        let terms = &view.terms(&self.manifest);
+        self.has_reserve_under(view, &view.terms(&self.manifest))
+    }
+
+    /// The edition of an announced manifest for whose higher fee it has no reserve. The ledger goes
+    /// by that fee as soon as anyone shows it such a header, so none may be signed.
+    pub fn too_dear(&self, view: &HeadView) -> Option<u32> {
+        let next = announced_if_dearer(view)?;
+        (!self.has_reserve_under(view, &next.terms)).then(|| next.edition())
+    }
+
+    fn has_reserve_under(&self, view: &HeadView, terms: &Terms) -> bool {
         let has = |view: &HeadView| FuelSplit::new(view, terms).has_reserve();
         has(view)
             || self.offering.loan.undone_in(view).is_some_and(|view| has(&view))
@@ -291,12 +351,12 @@ impl Guard {
     /// Whether the operator must pay, as blocks alone will not bring the reserve and one fee on top.
     /// That fee publishes the header that a member owes after losing data.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
-        let terms = &view.terms(&self.manifest);
+        let terms = &announced_if_dearer(view).map_or(view.terms(&self.manifest), |it| it.terms);
         FuelSplit::new(view, terms).needs_more(terms, fuel::dispute_fee(view, terms))
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
-        exit_fuel(view, &view.terms(&self.manifest), best)
+        exit_fuel(view, view.manifest_after(&self.manifest).unwrap_or(&self.manifest), best)
     }
 
     /// The deposits to propose, given the entries now in the head. Members that see the same tip

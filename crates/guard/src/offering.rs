@@ -31,7 +31,7 @@ struct Offer {
 }
 
 pub(crate) struct Offering {
-    fuel_key: SecretKey,
+    pub fuel_key: SecretKey,
     /// The member's keys, oldest first. Its head key may change with the manifest.
     pub closers: Vec<SecretKey>,
     in_flight: BTreeMap<Job, Offer>,

@@ -22,6 +22,6 @@ pub fn supersedes(
         Some(kept) if kept.rank() == offered.rank() && kept.header != offered.header => {
             Err(Unwanted::Forked(kept.number()))
         }
-        _ => Ok(kept.is_none_or(|kept| offered.rank() > kept.rank())),
+        _ => Ok(offered.outranks(kept)),
     }
 }

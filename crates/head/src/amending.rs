@@ -2,23 +2,32 @@
 //!
 //! Invariant: a later manifest is known only from the ledger, the member's own disk or its settings.
 
+mod departure;
+
 use std::cell::Cell;
 
-use headwater_api::{AmendmentStatus, AmendmentStep, Approval};
+use borsh::BorshDeserialize;
+use headwater_api::{AmendmentStatus, AmendmentStep, Approval, LeaversRisk};
+use headwater_format::limits::SURELY_LISTED_DEPOSITS;
 use headwater_format::{
-    Address, AmendProposal, Amounts, Asset, Changing, Hash, HeadView, Header, Manifest, PublicKey,
-    decode, encode,
+    Address, AmendProposal, Amounts, Asset, Changing, DepositId, Hash, HeadEvent, HeadView, Header,
+    Manifest, PublicKey, decode, encode,
 };
-use headwater_guard::Guard;
+use headwater_guard::{Guard, dearer};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
+use self::departure::{Departure, OwnDeposits, takeable};
 use crate::config::{Known, NodeKeys};
 use crate::interface::Effect;
 use crate::jobs::state::SharedState;
+use crate::notice::Notice;
 use crate::outbox::Outbox;
 
-type Facts = (Vec<Manifest>, Option<Approval>, bool);
+/// The head's manifests, the approved one with a leaver's limits, and whether that approval stands.
+type Facts = (Vec<Manifest>, Option<(Manifest, Amounts)>, bool);
+/// They follow the [`Facts`] in a leaver's record. Release 0.8.0 wrote none.
+type LeaversFacts = (Vec<LeaversRisk>, OwnDeposits);
 
 pub(crate) struct Amending {
     known: Known,
@@ -29,9 +38,9 @@ pub(crate) struct Amending {
     is_approved: bool,
     has_fuel: bool,
     logged: Option<Vec<u8>>,
-    deposits: OwnDeposits,
+    departure: Departure,
     pub was_exposed: bool,
-    /// The newest edition on the ledger when this process first saw that.
+    /// The newest edition on the ledger when this process first had a recent view of that.
     first_seen: Option<u32>,
     /// A joiner's finding in the records with this root.
     rekeyed: Cell<Option<(Hash, Option<Address>)>>,
@@ -39,20 +48,10 @@ pub(crate) struct Amending {
     pub has_news: bool,
 }
 
-/// What the ledger shows of a leaver's deposits, beyond what it allows itself to keep.
-#[derive(Clone, Copy, Default)]
-enum OwnDeposits {
-    #[default]
-    Unknown,
-    Waiting,
-    /// Any that were absorbed are numbered below this. A view does not say whose those are.
-    Below(u64),
-}
-
 impl Amending {
     pub fn new(known: Known, funds: PublicKey, keys: NodeKeys, facts: &Summary) -> Self {
         let (approval, is_approved, has_fuel, logged) = Default::default();
-        let (deposits, first_seen, rekeyed) = Default::default();
+        let (departure, first_seen, rekeyed) = Default::default();
         let keys = vec![keys];
         let mut this = Self {
             known,
@@ -62,36 +61,48 @@ impl Amending {
             is_approved,
             has_fuel,
             logged,
-            deposits,
+            departure,
             first_seen,
             rekeyed,
             was_exposed: false,
             has_news: true,
         };
-        this.copy(facts);
+        this.read(facts);
         this
     }
 
-    /// Takes over what another process or leader has logged.
+    /// Takes over what another process or leader has logged, if that is news.
     pub fn copy(&mut self, facts: &Summary) {
         if self.logged != facts.amending {
-            self.logged.clone_from(&facts.amending);
-            let (editions, approval, is_approved): Facts =
-                self.logged.as_deref().and_then(|it| decode(it).ok()).unwrap_or_default();
-            (self.approval, self.is_approved, self.has_news) = (approval, is_approved, true);
-            self.deposits = OwnDeposits::Unknown;
-            Manifest::of_editions(editions).iter().for_each(|logged| self.learn(logged));
+            self.read(facts);
         }
+    }
+
+    /// Goes by the log alone, as at a start.
+    pub fn read(&mut self, facts: &Summary) {
+        self.logged.clone_from(&facts.amending);
+        let mut bytes = facts.amending.as_deref().unwrap_or_default();
+        let (editions, approved, is_approved) = Facts::deserialize(&mut bytes).unwrap_or_default();
+        let (despite, deposits): LeaversFacts = decode(bytes).unwrap_or_default();
+        self.approval =
+            approved.map(|(manifest, most_owned)| Approval { manifest, most_owned, despite });
+        (self.is_approved, self.has_news) = (is_approved, true);
+        self.departure = Departure::with(deposits);
+        Manifest::of_editions(editions).iter().for_each(|logged| self.learn(logged));
     }
 
     pub fn log(&mut self, out: &mut Outbox) {
         let known = self.known.get();
-        if known.edition() > 0 || self.approval.is_some() {
-            let bytes =
-                encode(&(Vec::from_iter(known.editions()), &self.approval, self.is_approved));
-            if self.logged.replace(bytes.clone()).as_ref() != Some(&bytes) {
-                out.append(Record::Amending(bytes));
-            }
+        if known.edition() == 0 && self.approval.is_none() {
+            return;
+        }
+        let approved = self.approval.as_ref().map(|it| (&it.manifest, &it.most_owned));
+        let mut bytes = encode(&(Vec::from_iter(known.editions()), approved, self.is_approved));
+        if let Some(approval) = self.unannounced().filter(|it| self.leaves_by(it)) {
+            bytes.extend(encode(&(&approval.despite, &self.departure.deposits)));
+        }
+        if self.logged.replace(bytes.clone()).as_ref() != Some(&bytes) {
+            out.append(Record::Amending(bytes));
         }
     }
 
@@ -105,34 +116,101 @@ impl Amending {
 
     pub fn on_view(&mut self, view: &HeadView) {
         view.manifest_after(&self.known.get()).into_iter().for_each(|newer| self.learn(newer));
-        self.has_fuel = self.coming().is_some_and(|it| Guard::has_reserve_for(view, it));
-        let Some(head) = &view.head else { return };
-        self.first_seen.get_or_insert(head.amended.as_ref().map_or(0, |it| it.manifest.edition()));
-        self.deposits = match self.deposits {
-            _ if self.has_deposits_in(view) => OwnDeposits::Waiting,
-            OwnDeposits::Below(count) => OwnDeposits::Below(count.min(head.absorbed)),
-            _ => OwnDeposits::Below(head.absorbed),
-        };
+        let known = self.known.get();
+        self.has_fuel =
+            self.coming().is_some_and(|it| Guard::has_reserve_for(view, dearer(&known, it)));
     }
 
-    fn leaving(&self) -> Option<&Approval> {
-        self.approval.as_ref().filter(|it| self.place_under(&it.manifest).is_none())
+    pub fn on_fresh_view(&mut self, view: &HeadView) {
+        let amended = view.head.as_ref().and_then(|head| head.amended.as_ref());
+        self.first_seen.get_or_insert(amended.map_or(0, |it| it.manifest.edition()));
     }
 
-    fn has_deposits_in(&self, view: &HeadView) -> bool {
-        self.leaving().is_some_and(|approval| {
-            let (mut own, all) =
-                (Amounts::default(), view.deposits.iter().flat_map(|it| &it.1.entries));
-            all.filter(|it| it.address.owner == self.funds)
-                .for_each(|it| own.add(it.asset, it.amount));
-            !approval.most_owned.covers(&own)
-        })
+    pub fn is_approved(&self) -> bool {
+        self.is_approved
     }
 
-    /// Those who stay could take what is credited to a leaver after the agreement.
-    fn awaits_deposit(&self, header: &Header) -> bool {
-        self.leaving().is_some()
-            && !matches!(self.deposits, OwnDeposits::Below(count) if count <= header.deposits.count)
+    pub fn has_seen_ledger(&self) -> bool {
+        self.first_seen.is_some()
+    }
+
+    /// The lost records may have taken the approval back. The guard may still need its manifest.
+    pub fn on_data_lost(&mut self, out: &mut Outbox) {
+        if self.unannounced().is_some() && !mutant("trust-a-restored-approval") {
+            (self.is_approved, self.has_news) = (false, true);
+            // Before any round that is fetched, or the next start would see no loss.
+            self.log(out);
+            out.notify(Notice::ApprovalLost);
+        }
+        // The rounds that it fetches may have taken in their ends.
+        self.departure = Departure::default();
+    }
+
+    /// `best` is the header of its best certificate, and `events` are the final ones since.
+    pub fn watch_deposits<'a>(
+        &mut self,
+        best: Option<&Header>,
+        view: &HeadView,
+        events: impl Iterator<Item = &'a HeadEvent>,
+    ) {
+        let is_leaving = best.is_some_and(|it| self.is_leaving(it));
+        let before = is_leaving.then(|| self.departure.deposits.clone());
+        self.departure.note_deposits(view, &self.known.get(), self.funds, is_leaving);
+        self.departure.note_ends(view, events, best.map_or(0, |it| it.deposits.count));
+        self.has_news |= before.is_some_and(|it| it != self.departure.deposits);
+    }
+
+    /// Whether it must not propose that deposit.
+    pub fn shuns(&self, id: &DepositId) -> bool {
+        self.departure.shuns(id)
+    }
+
+    /// Call in each poll of a leaver that votes. It has `open_transfers` with no outcome yet.
+    pub fn prepare_to_leave(&mut self, header: &Header, view: &HeadView, open_transfers: usize) {
+        let is_named = |it: &Approval| it.despite.contains(&LeaversRisk::Pending);
+        if open_transfers == 0 || self.approval.as_ref().is_some_and(is_named) {
+            self.departure.mark(header, view);
+        }
+    }
+
+    fn leaves_by(&self, approval: &Approval) -> bool {
+        self.place_under(&approval.manifest).is_none()
+    }
+
+    /// Whether it has approved its own departure, which is still to be agreed after `header`.
+    pub fn is_leaving(&self, header: &Header) -> bool {
+        self.standing(header).is_some_and(|it| self.leaves_by(it))
+    }
+
+    /// A leaver could wait for ever for these, so its operator must decide.
+    pub fn check_departure(
+        &self,
+        approval: &Approval,
+        fresh_view: Option<&HeadView>,
+        has_pending: bool,
+    ) -> Result<(), String> {
+        let minds = |risk| self.leaves_by(approval) && !approval.despite.contains(&risk);
+        if has_pending && minds(LeaversRisk::Pending) {
+            return Err(
+                "this member leaves, and has `pending` transfers, which nobody would offer \
+                        afterwards: wait until they have ended, or have their clients send them to \
+                        another member, and give --despite-pending"
+                    .into(),
+            );
+        }
+        if !minds(LeaversRisk::UnseenDeposits) || mutant("trust-a-cut-view") {
+            return Ok(());
+        }
+        let view = fresh_view.ok_or("this member leaves, and must see the main ledger first")?;
+        if takeable(view, &self.known.get()).count() >= SURELY_LISTED_DEPOSITS {
+            return Err(
+                "this member leaves, and more deposits wait than it can see. Those who stay \
+                        could take one that pays it: try again later, or give \
+                        --despite-unseen-deposits if you know that none does"
+                    .into(),
+            );
+        }
+        Ok(())
     }
 
     /// Whether no earlier process can have signed under that edition, as the ledger lacked it.
@@ -189,6 +267,10 @@ impl Amending {
         manifest.member_funded_by(&self.funds)
     }
 
+    pub fn is_member_under(&self, header: &Header) -> bool {
+        self.place_under(self.known.get().at(header.edition())).is_some()
+    }
+
     /// What this member owns under `header`, as a member.
     pub fn own_total(&self, header: &Header, asset: Asset) -> u64 {
         let place = self.place_under(self.known.get().at(header.edition()));
@@ -211,11 +293,26 @@ impl Amending {
             .filter(|it| self.is_approved && is_open(it) && header.changing().is_none())
     }
 
+    /// The approval, unless it has been taken back or the ledger knows its manifest.
+    fn unannounced(&self) -> Option<&Approval> {
+        let is_ahead = |it: &&Approval| it.manifest.edition() > self.known.get().edition();
+        self.approval.as_ref().filter(|it| self.is_approved && is_ahead(it))
+    }
+
+    /// Why it does not propose what its operator has approved.
+    fn obstacle(&self, approval: &Approval, header: &Header) -> Option<&'static str> {
+        let lacks_fuel = !self.has_fuel && !mutant("propose-without-fuel");
+        let departure = self.leaves_by(approval).then_some(&self.departure);
+        (departure.and_then(|it| it.obstacle(header, &approval.most_owned)))
+            .or(lacks_fuel.then_some("the fuel key lacks a final reserve for the new dispute fee"))
+    }
+
     pub fn proposal(&self, header: &Header) -> Option<Box<AmendProposal>> {
-        let Approval { manifest, most_owned } = self.standing(header).filter(|_| {
-            (self.has_fuel || mutant("propose-without-fuel")) && !self.awaits_deposit(header)
-        })?;
-        let most = |asset| (asset, u64::try_from(most_owned.of(asset)).unwrap_or(u64::MAX));
+        let Approval { manifest, most_owned, .. } =
+            self.standing(header).filter(|it| self.obstacle(it, header).is_none())?;
+        let under_way = self.departure.under_way(header);
+        let left = |asset| most_owned.of(asset).saturating_sub(under_way.of(asset));
+        let most = |asset| (asset, u64::try_from(left(asset)).unwrap_or(u64::MAX));
         let limited = manifest.units().into_iter().filter(|_| self.place_under(manifest).is_none());
         let most_owned = limited.map(|unit| most(unit.asset)).collect();
         Some(Box::new(AmendProposal { manifest: manifest.hash(), most_owned }))
@@ -240,7 +337,9 @@ impl Amending {
                 .into());
         }
         self.excess(&approval, header).map_or(Ok(()), Err)?;
-        self.deposits = OwnDeposits::Unknown;
+        if !self.is_leaving(header) {
+            self.departure.forget_mark();
+        }
         let approval = Approval { manifest: manifest.alone(), ..approval };
         (self.approval, self.is_approved, self.has_news) = (Some(approval), true, true);
         Ok(())
@@ -257,7 +356,7 @@ impl Amending {
     /// Those who stay could take what a leaver still owns at the turn.
     fn excess(
         &self,
-        Approval { manifest, most_owned }: &Approval,
+        Approval { manifest, most_owned, .. }: &Approval,
         header: &Header,
     ) -> Option<String> {
         let units = manifest.units().into_iter().filter(|_| self.place_under(manifest).is_none());
@@ -270,10 +369,16 @@ impl Amending {
         ))
     }
 
+    /// A leaver would not be there to offer one again that had to wait.
+    pub fn takes_no_transfers(&self, header: &Header, seat: &Manifest) -> bool {
+        self.is_leaving(header) || self.is_exposed(header, seat)
+    }
+
     /// Whether the others could sign without this member, under the old manifest or the new.
     /// `seat` is the manifest under which it links.
-    pub fn is_exposed(&self, header: &Header, seat: &Manifest) -> bool {
+    fn is_exposed(&self, header: &Header, seat: &Manifest) -> bool {
         let older = match header.changing() {
+            None if header.edition() > seat.edition() => return !self.is_member_under(header),
             None => return header.edition() < seat.edition(),
             Some(Changing::Retiring) => header.edition().saturating_sub(1),
             Some(_) => header.edition(),
@@ -285,21 +390,24 @@ impl Amending {
         (old.is_none() || old != new) && !mutant("take-transfers-while-exposed")
     }
 
-    /// Tells the shell when a member that is to stay becomes exposed, or safe. `header` is that of its
+    /// Tells the shell when the member becomes exposed, or safe. `header` is that of its
     /// best certificate, until the head has settled.
     pub fn watch_exposure(&mut self, header: Option<&Header>, seat: &Manifest, out: &mut Outbox) {
-        let is_exposed =
-            header.is_some_and(|it| self.is_exposed(it, seat) && self.leaving().is_none());
+        let is_spared =
+            mutant("leavers-vouch") && self.approval.as_ref().is_some_and(|it| self.leaves_by(it));
+        let is_exposed = header.is_some_and(|it| self.is_exposed(it, seat)) && !is_spared;
         if std::mem::replace(&mut self.was_exposed, is_exposed) != is_exposed {
             out.push(Effect::Exposed(is_exposed));
         }
     }
 
-    /// `proposed` is what each member's newest seal proposes.
+    /// `proposed` is what each member's newest executed seal proposes, and `sealed` what one of its
+    /// own open seals does.
     pub fn status(
         &self,
         header: &Header,
         proposed: &[Option<&AmendProposal>],
+        sealed: Option<&AmendProposal>,
     ) -> Option<AmendmentStatus> {
         let own = self.standing(header);
         let (step, manifest) = match header.changing() {
@@ -308,7 +416,8 @@ impl Amending {
             Some(Changing::Turning { next, .. }) => (AmendmentStep::Turning, next),
             Some(Changing::Retiring) => (AmendmentStep::Retiring, header.manifest_hash()),
             None => {
-                let others = proposed.iter().flatten().next().map(|it| it.manifest);
+                let others =
+                    sealed.iter().chain(proposed.iter().flatten()).next().map(|it| it.manifest);
                 (AmendmentStep::Approving, own.map(|it| it.manifest.hash()).or(others)?)
             }
         };
@@ -317,22 +426,20 @@ impl Amending {
                 |it: &AmendProposal| it.manifest == manifest && header.is_within(member, it);
             step == AmendmentStep::Approving && !proposed[member].is_some_and(counts)
         };
-        let no_fuel = || "the fuel key lacks a final reserve for the new dispute fee".to_owned();
-        let deposit =
-            || "this member leaves, and a deposit has yet to be credited or refunded".to_owned();
         let rekeyed = self.rekeyed.get().and_then(|it| it.1).map(|account| {
             format!(
                 "this member joins, and signs nothing, as another key than its address's can spend \
                  from its account {account}"
             )
         });
+        let is_too_late = own.is_none() && sealed.is_some() && step == AmendmentStep::Approving;
+        let too_late = "the approval is taken back, but a round that this member has sealed still \
+                        proposes it, and may bring agreement";
         let obstacle = own
-            .and_then(|it| {
-                let deposit = self.awaits_deposit(header).then(deposit);
-                self.excess(it, header).or(deposit).or((!self.has_fuel).then(no_fuel))
-            })
+            .and_then(|it| self.excess(it, header).or(self.obstacle(it, header).map(str::to_owned)))
+            .or(is_too_late.then(|| too_late.to_owned()))
             .or(rekeyed);
         let waiting_for = (0..proposed.len()).filter(is_awaited).collect();
-        Some(AmendmentStatus { manifest, step, waiting_for, obstacle })
+        Some(AmendmentStatus { manifest, step, waiting_for, obstacle, refuses_transfers: false })
     }
 }

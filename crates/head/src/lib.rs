@@ -50,8 +50,8 @@ mod member;
 
 pub use config::{Config, LinkId, NodeKeys, Now, Tuning};
 pub use headwater_api::{
-    Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole,
-    NodeTrouble, Owed, Standing, Status,
+    Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus, LeaversRisk, LedgerStatus,
+    NodeRole, NodeTrouble, Owed, Standing, Status,
 };
 pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};

@@ -63,7 +63,10 @@ impl Member {
     /// # Panics
     /// If the head key is not in the manifest.
     pub fn new(config: Config, summary: Summary, now: Now) -> Self {
-        let keeper = Keeper::new(config, summary, now);
+        let (is_damaged, mut keeper) = (summary.is_damaged, Keeper::new(config, summary, now));
+        if is_damaged {
+            keeper.amending.on_data_lost(&mut keeper.out);
+        }
         Self { role: Role::Voter(Box::new(Voter::new(&keeper.identity, None))), keeper }
     }
 

@@ -75,6 +75,11 @@ pub enum Notice {
     InDoubt { from: u64, through: u64 },
     #[error("this member has lost data, so it will put header {least} or later on the main ledger")]
     DataLost { least: u64 },
+    #[error(
+        "this member has lost data, and its approval of a manifest may have been taken back since: \
+         if it still stands, run `headwater amend approve` again"
+    )]
+    ApprovalLost,
 }
 
 impl Notice {

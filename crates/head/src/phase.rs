@@ -32,8 +32,8 @@ pub(crate) struct Lifecycle {
     phase: Phase,
     /// At most one of each kind, the oldest first.
     halts: Vec<Halt>,
-    /// Every peer has shown its best certificate since this process started, to it or to its group.
-    /// No file records this, as a restored disk would have that file too.
+    /// Every peer, and any watchtower, has shown its best certificate since this process started, to
+    /// it or to its group. No file records this, as a restored disk would have that file too.
     has_heard_peers: bool,
 }
 
@@ -75,6 +75,10 @@ impl Lifecycle {
     /// Another process has taken this member's place.
     pub fn is_fenced(&self) -> bool {
         self.halts.iter().any(|halt| matches!(halt, Halt::Superseded { .. }))
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.halts.contains(&Halt::Left)
     }
 
     /// Why the head cannot go on at all.

@@ -2,12 +2,15 @@
 //!
 //! A read is evaluated on the newest executed round, which is at or past all that this member has
 //! signed. Its reply is then kept back until that round is saved.
+//!
+//! Invariant: a read that needs no peer never waits at the barrier, where it would put a peer in debt.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Answer, Hold, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
 use headwater_step::LogPosition;
@@ -24,6 +27,7 @@ use crate::outbox::Outbox;
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
 use crate::timing::{DOWNLOAD_LOOK_US, ROUND_AFTER_US};
 
+/// Of each kind, so that those which a stall holds up leave room for the others.
 const MAX_WAITING_READS: usize = 8_192;
 /// Rounds wait while a job reads the state, so it reads about this many records at most.
 const RECORDS_PER_JOB: usize = 4_000;
@@ -56,6 +60,13 @@ impl Read {
     }
 }
 
+fn queue_up(queue: &mut VecDeque<Read>, read: Read, out: &mut Outbox) {
+    match queue.len() < MAX_WAITING_READS {
+        true => queue.push_back(read),
+        false => out.reply(read.ticket, Reply::Failed(Failure::Busy)),
+    }
+}
+
 /// All that reads are answered from.
 #[derive(Clone, Copy)]
 pub(crate) struct Sources<'a> {
@@ -69,7 +80,10 @@ pub(crate) struct Sources<'a> {
 
 pub(crate) struct Reads {
     identity: Arc<Identity>,
+    /// At the barrier.
     waiting: VecDeque<Read>,
+    /// Those that need only the state.
+    local: VecDeque<Read>,
     /// Those that history is being asked about.
     looking_up: BTreeMap<u64, Read>,
     /// Those whose history is being downloaded, each with when to look again.
@@ -93,6 +107,7 @@ impl Reads {
             barrier: Barrier::new(&identity),
             identity,
             waiting: VecDeque::new(),
+            local: VecDeque::new(),
             looking_up: BTreeMap::new(),
             downloading: VecDeque::new(),
             abandoned: 0,
@@ -200,18 +215,20 @@ impl Reads {
 
     fn admit(&mut self, read: Read, from: Sources, out: &mut Outbox) {
         let in_history = self.looking_up.len() + self.downloading.len() + self.abandoned;
-        if self.waiting.len() + in_history >= MAX_WAITING_READS {
-            return out.reply(read.ticket, Reply::Failed(Failure::Busy));
-        }
         // A final answer needs no barrier, so history is asked first.
-        match read.transfer() {
-            Some(id) => self.look_up(read, id, from, out),
-            None => self.waiting.push_back(read),
+        match (read.transfer(), &read.request) {
+            (Some(id), _) if in_history < MAX_WAITING_READS => self.look_up(read, id, from, out),
+            (Some(_), _) => out.reply(read.ticket, Reply::Failed(Failure::Busy)),
+            (None, Request::ExecutedBalance { .. }) if !mutant("all-reads-ask-peers") => {
+                queue_up(&mut self.local, read, out)
+            }
+            (None, _) => queue_up(&mut self.waiting, read, out),
         }
     }
 
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
+            && self.local.is_empty()
             && self.looking_up.is_empty()
             && self.downloading.is_empty()
             && self.acceptances.is_empty()
@@ -230,15 +247,10 @@ impl Reads {
             self.admit(read, from, out);
         }
         let horizon = from.evidence.horizon;
-        if horizon.settled || (is_caught_up && from.executed >= self.floor) {
-            self.evaluate(from, out);
-        }
-        self.waiting.retain_mut(|read| {
-            let needs_no_barrier = |it: &mut (_, _)| matches!(it.1, ReadValue::Executed { .. });
-            let Some((round, value)) = read.value.take_if(needs_no_barrier) else { return true };
-            out.reply(read.ticket, Reply::Executed { round, value });
-            false
-        });
+        // The caller takes the unsaved rounds back out, so there must be few of them.
+        let knows_saved = horizon.saved > 0 && from.executed <= horizon.saved + MAX_OPEN_ROUNDS;
+        let is_level = horizon.settled || (is_caught_up && from.executed >= self.floor);
+        self.evaluate(is_level, is_caught_up || knows_saved, from, out);
         if horizon.settled || mutant("read-without-peer") {
             self.barrier.on_vouched(u64::MAX);
         }
@@ -263,10 +275,12 @@ impl Reads {
         }
     }
 
-    fn evaluate(&mut self, from: Sources, out: &mut Outbox) {
+    fn evaluate(&mut self, is_level: bool, has_saved_state: bool, from: Sources, out: &mut Outbox) {
         let Some(state) = from.evidence.state else { return };
         let (mut requests, mut records) = (Vec::new(), 0);
-        for read in self.waiting.iter_mut().filter(|read| read.value.is_none()) {
+        let local = self.local.iter_mut().take_while(|_| has_saved_state).take(RECORDS_PER_JOB / 2);
+        let waiting = self.waiting.iter_mut().take_while(|_| is_level);
+        for read in local.chain(waiting).filter(|read| read.value.is_none()) {
             match read_cost(&read.request) {
                 0 => read.value = Some((from.executed, ReadValue::Barrier)),
                 cost if records < RECORDS_PER_JOB && self.is_reading_counted.is_none() => {
@@ -282,10 +296,21 @@ impl Reads {
         }
     }
 
-    pub fn on_evaluated(&mut self, round: u64, values: Vec<(Ticket, ReadValue)>, is_settled: bool) {
+    pub fn on_evaluated(
+        &mut self,
+        round: u64,
+        values: Vec<(Ticket, ReadValue)>,
+        is_settled: bool,
+        out: &mut Outbox,
+    ) {
+        let mut values: BTreeMap<_, _> = values.into_iter().collect();
+        self.local.retain(|read| {
+            let Some(value) = values.remove(&read.ticket) else { return true };
+            out.reply(read.ticket, Reply::Executed { round, value });
+            false
+        });
         // The floor may have risen since the job began.
         if self.is_reading_counted.take() == Some(true) && (round >= self.floor || is_settled) {
-            let mut values: BTreeMap<_, _> = values.into_iter().collect();
             for read in self.waiting.iter_mut().filter(|read| read.value.is_none()) {
                 read.value = values.remove(&read.ticket).map(|value| (round, value));
             }
@@ -299,6 +324,9 @@ impl Reads {
             |read: &mut Read| out.reached_or_wake(read.arrived_us.saturating_add(timeout_us));
         let overdue = std::iter::from_fn(|| self.waiting.pop_front_if(&mut is_overdue));
         let mut tickets: Vec<_> = overdue.map(|read| read.ticket).collect();
+        while let Some(read) = self.local.pop_front_if(&mut is_overdue) {
+            tickets.push(read.ticket);
+        }
         for (_, read) in self.looking_up.extract_if(.., |_, read| is_overdue(read)) {
             self.abandoned += 1;
             tickets.push(read.ticket);
@@ -370,7 +398,7 @@ impl Reads {
             }
             Answer::Refused(Refusal::NotHereYet) if awaits_store => answer,
             _ if read.has_passed_barrier => answer,
-            _ => return self.waiting.push_back(read),
+            _ => return queue_up(&mut self.waiting, read, out),
         };
         let reply = match read.request {
             Request::Receipt { .. } => Reply::Receipt(Err(answer)),

@@ -106,7 +106,7 @@ impl Report<'_> {
     /// Until the present stall makes this member close.
     fn closes_in_blocks(&self) -> Option<u64> {
         let left = self.countdown.blocks_left(self.ledger, self.out.now_us())?;
-        let will_close = matches!(self.close_hold(), None | Some(CloseHold::Postponed));
+        let will_close = matches!(self.shown_hold(), None | Some(CloseHold::Postponed));
         will_close.then(|| left.max(self.countdown.postponed_blocks(self.ledger)))
     }
 
@@ -127,15 +127,41 @@ impl Report<'_> {
         holds.into_iter().find_map(|(applies, hold)| applies.then_some(hold))
     }
 
+    /// Why it may start none for a stall. With no lease it holds nothing, so the stall may be its own.
+    pub fn stall_hold(&self) -> Option<CloseHold> {
+        let is_cut_off = !self.ledger.gets_through(self.out) && !mutant("close-with-no-lease");
+        self.close_hold().or(is_cut_off.then_some(CloseHold::NoLedger))
+    }
+
+    /// A lapse of the lease is named only once it holds back a close that is due.
+    fn shown_hold(&self) -> Option<CloseHold> {
+        match self.countdown.blocks_left(self.ledger, self.out.now_us()) {
+            Some(0) => self.stall_hold(),
+            _ => self.close_hold(),
+        }
+    }
+
     fn newest_header(&self) -> Option<&Header> {
         let best = self.votes.certificates().best().map(|best| &best.header);
-        best.into_iter().chain(self.executor.header()).max_by_key(|header| header.number)
+        best.into_iter().chain(self.executor.header()).max_by_key(|header| header.rank())
     }
 
     fn amendment(&self) -> Option<AmendmentStatus> {
         let proposed = |member| self.executor.said().by(member)?.amend.as_deref();
         let proposed: Vec<_> = (0..self.identity.members()).map(proposed).collect();
-        self.amending.status(self.newest_header().filter(|_| !self.life.is_closing())?, &proposed)
+        let header = self.newest_header().filter(|_| !self.life.is_closing())?;
+        let sealed = self.lanes.and_then(|lanes| {
+            let open = self.executor.executed() + 1..;
+            let mut seals = open.map_while(|round| lanes.parcels().seal(round, self.identity.me));
+            seals.find_map(|seal| seal.proposals.amend.as_deref())
+        });
+        let refuses_transfers = matches!(self.refusing(), Refusing::All(_));
+        let status = self.amending.status(header, &proposed, sealed)?;
+        Some(AmendmentStatus { refuses_transfers, ..status })
+    }
+
+    fn has_reserve(&self) -> bool {
+        self.duties.has_reserve(self.newest_header().map_or(0, Header::edition_after))
     }
 
     pub fn refusing(&self) -> Refusing {
@@ -143,7 +169,7 @@ impl Report<'_> {
             Refusing::All(Refusal::Closing)
         } else if self
             .newest_header()
-            .is_some_and(|it| self.amending.is_exposed(it, &self.identity.manifest))
+            .is_some_and(|it| self.amending.takes_no_transfers(it, &self.identity.manifest))
         {
             Refusing::All(Refusal::Amending)
         } else if self.life.halted().is_some() || self.lanes.is_none() {
@@ -292,7 +318,7 @@ impl Report<'_> {
         let obstacles = [
             (self.ledger.view().is_none(), "it is waiting for the main ledger's first answer"),
             (lapse.is_some(), lapse.map_or("", Lapse::text)),
-            (!self.duties.has_reserve(), "the fuel key lacks a final reserve for disputes"),
+            (!self.has_reserve(), "the fuel key lacks a final reserve for disputes"),
             (is_tower_behind, "the watchtower is not answering, or is not ready"),
             (self.lacks_fuel_to_end_doubt(), "the fuel key must be paid, to publish a header"),
             (tower.doubt().is_some(), "a round was signed anew, and no later header is final yet"),
@@ -362,7 +388,7 @@ impl Report<'_> {
             edition,
             amendment: self.amendment(),
             closed_by: self.closed_by(),
-            close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
+            close_held_by: self.shown_hold().filter(|_| waits && best.is_some()),
             group: None,
         }
     }
@@ -396,7 +422,7 @@ impl Report<'_> {
             is_lost: self.has_lost_ledger(),
             offers_fail: self.ledger.do_offers_fail(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
-            has_dispute_reserve: self.duties.has_reserve(),
+            has_dispute_reserve: self.has_reserve(),
             needs_fuel: match self.condition() {
                 // A dispute is what the reserve is for.
                 Condition::Closing | Condition::Settled => {

@@ -70,7 +70,7 @@ pub enum Request {
         owner: PublicKey,
         asset: Asset,
     },
-    /// Closes on the main ledger, alone.
+    /// Closes on the main ledger, alone. A member that may lack the newest snapshot refuses it.
     Close,
     /// Proposes to end the head. It ends, with no window, once all members propose that.
     End,
@@ -132,9 +132,17 @@ pub enum Request {
         asset: Asset,
         subs: Vec<u32>,
     },
+    /// As `Close`, on the operator's word that this snapshot, or any later one, will do.
+    CloseFrom {
+        least_snapshot: u64,
+    },
 }
 
 impl Request {
+    pub fn is_close(&self) -> bool {
+        matches!(self, Self::Close | Self::CloseFrom { .. })
+    }
+
     /// Whether its reply may have to pass the read barrier.
     pub fn is_read(&self) -> bool {
         use Request::{Certificate, Close, End, HandOver, Postpone, Retire, Status};
@@ -148,6 +156,7 @@ impl Request {
                 | HandOver
                 | Retire { .. }
                 | Self::Approve(_)
+                | Self::CloseFrom { .. }
         )
     }
 }
@@ -231,4 +240,23 @@ pub enum Failure {
     NoFuel { has: u64, needs: u64 },
     #[error("nothing was done: {0}")]
     Amendment(String),
+    /// Check that `best` has all that was saved, and send [`Request::CloseFrom`].
+    #[error(
+        "nothing was done: this node has not heard every peer, its watchtower and the main ledger \
+         since it started, or has been replaced. So its snapshot, {best}, may not be the newest, \
+         and a close would undo any later one"
+    )]
+    Unvouched { best: u64 },
+    /// Wait until the member has caught up, or exit with a newer kit.
+    #[error(
+        "nothing was done: this node has only snapshot {best}, and the order wants {least}. Let it \
+         catch up, or use `headwater exit` with a newer kit"
+    )]
+    SnapshotTooOld { best: u64, least: u64 },
+    /// Only a present member can end the head.
+    #[error(
+        "nothing was done: this firm has left the head, and cannot end it. It holds any remainder \
+         as an outside owner, and can spend that through a member"
+    )]
+    HasLeft,
 }

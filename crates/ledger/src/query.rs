@@ -19,7 +19,7 @@ use crate::state::{EventKey, Stage};
 use crate::{DepositState, Ledger, LedgerEntry};
 
 const VIEW_FUEL_ENTRIES: usize = 64;
-const VIEW_DEPOSITS: usize = 256;
+const VIEW_DEPOSITS: usize = headwater_format::limits::SURELY_LISTED_DEPOSITS + VIEW_REFUNDS;
 /// Of those, the room that is kept for refunds.
 const VIEW_REFUNDS: usize = 16;
 /// A view ends with the first block that takes it to this many events.

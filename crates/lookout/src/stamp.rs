@@ -28,7 +28,9 @@ impl Stamp {
     }
 
     /// What a head's papers prove: every member had seen a certificate's ledger height as final.
+    /// Former keys could name any height, and so make every reply too old.
     pub fn known_from(manifest: &Manifest, best: Option<&Certificate>) -> Self {
+        let best = best.filter(|it| manifest.at(it.header.edition()).speaks_for(manifest));
         Self { ledger: manifest.ledger, final_height: best.map_or(0, |it| it.header.ledger_height) }
     }
 

@@ -107,7 +107,7 @@ impl Memory {
 
     /// Takes a certificate that has been verified, if it is higher. Returns whether it was.
     pub fn raise(&mut self, certificate: &Arc<Certificate>) -> bool {
-        let is_higher = Some(certificate.rank()) > self.certificate.as_ref().map(|it| it.rank());
+        let is_higher = certificate.outranks(self.certificate.as_deref());
         if is_higher {
             self.marks.retain(|&marked, _| marked > certificate.number());
             self.certificate = Some(certificate.clone());

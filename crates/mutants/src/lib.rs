@@ -6,13 +6,14 @@
 #[cfg(feature = "enabled")]
 thread_local! {
     static CHOSEN: std::cell::Cell<&'static str> = const { std::cell::Cell::new("") };
+    static IGNORED: std::cell::Cell<&'static str> = const { std::cell::Cell::new("") };
     static ARE_RULES_ASSERTED: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
 }
 
 /// Whether a test has asked this thread to break the rule `name`.
 #[cfg(feature = "enabled")]
 pub fn mutant(name: &str) -> bool {
-    CHOSEN.get() == name
+    CHOSEN.get() == name || IGNORED.get() == name
 }
 
 /// Whether a test has asked this thread to break the rule `name`.
@@ -20,6 +21,25 @@ pub fn mutant(name: &str) -> bool {
 #[inline(always)]
 pub const fn mutant(_name: &str) -> bool {
     false
+}
+
+/// Runs a liar's `step`, in which it breaks the rule `name` besides any that the test has removed.
+#[cfg_attr(not(feature = "enabled"), expect(unused_variables))]
+pub fn ignoring<T>(name: &'static str, step: impl FnOnce() -> T) -> T {
+    #[cfg(feature = "enabled")]
+    let _before = Ignored(IGNORED.replace(name));
+    step()
+}
+
+/// Puts that back, also after a panic.
+#[cfg(feature = "enabled")]
+struct Ignored(&'static str);
+
+#[cfg(feature = "enabled")]
+impl Drop for Ignored {
+    fn drop(&mut self) {
+        IGNORED.set(self.0);
+    }
 }
 
 /// Panics with `rule` unless it `holds`, in every build.

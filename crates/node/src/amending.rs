@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::{HeadAsset, Manifest, PublicKey, SecretKey, ViewQuery};
+use headwater_guard::dearer;
 use headwater_head::{Event, Incarnation, NodeKeys};
 use headwater_ledger_net::LedgerClient;
 use headwater_release::words::{Call, Question};
@@ -153,27 +154,44 @@ impl Preparer {
         let is_listed = |it: &NodeKeys| next.member_of(&it.head.public()).is_some();
         let next_keys = setup.next_keys.filter(is_listed);
         if let Some(keys) = next_keys.clone() {
-            self.require_fuel(&next, &keys).await?;
+            self.require_fuel(&present, &next, &keys).await?;
             require_at_mates(setup.config.group.as_ref(), &next, keys.head.public()).await?;
             self.membership.add_keys(keys.clone());
             let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
         }
         if let Some(keys) = next_keys.or(Some(keys).filter(is_listed)) {
-            meet_joiners(&present, next, keys, &setup.directory).await?;
+            meet_joiners(&present, next.clone(), keys, &setup.directory).await?;
+            self.require_fuel_of_joiners(&present, &next).await?;
         }
         self.membership.set_directory(setup.directory);
         Ok(())
     }
 
-    async fn require_fuel(&self, next: &Manifest, keys: &NodeKeys) -> Result<()> {
+    async fn require_fuel(
+        &self,
+        present: &Manifest,
+        next: &Manifest,
+        keys: &NodeKeys,
+    ) -> Result<()> {
         let member =
             crate::member_of(next, &keys.head, &keys.fuel).context("under that manifest")?;
         crate::check_keys_unused(&self.ledger, next, [member]).await?;
-        let (known, fuel) = (self.membership.manifest.borrow().clone(), keys.fuel.public());
-        if known.members.iter().any(|card| card.keys.fuel == fuel) {
+        let fuel = keys.fuel.public();
+        if present.members.iter().any(|card| card.keys.fuel == fuel) {
             return Ok(());
         }
-        self.require_reserve(next, fuel).await.context("the new fuel key")
+        self.require_reserve(dearer(present, next), fuel).await.context("the new fuel key")
+    }
+
+    /// One without its reserve would sign nothing, and the head would stall at the turn.
+    async fn require_fuel_of_joiners(&self, present: &Manifest, next: &Manifest) -> Result<()> {
+        for (joiner, card) in next.members.iter().enumerate() {
+            if present.member_funded_by(&card.keys.funds).is_none() {
+                let reserve = self.require_reserve(dearer(present, next), card.keys.fuel).await;
+                reserve.with_context(|| format!("the fuel key of member {joiner}, which joins"))?;
+            }
+        }
+        Ok(())
     }
 
     async fn require_reserve(&self, next: &Manifest, fuel: PublicKey) -> Result<()> {
@@ -182,7 +200,7 @@ impl Preparer {
         let view = self.ledger.view(&query, None).await.context("the main ledger")?;
         ensure!(
             headwater_guard::Guard::has_reserve_for(&view, next),
-            "it has no final reserve under that manifest: pay it these entries, and wait 10 blocks: {:?}",
+            "it has no final reserve for the higher of the old and new dispute fees: pay it these entries, and wait 10 blocks: {:?}",
             headwater_guard::fuel_plan(&next.terms)
         );
         Ok(())

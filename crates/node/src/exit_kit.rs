@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE, make_way, read_json};
-use headwater_format::{Certificate, Manifest};
+use headwater_format::{Certificate, Manifest, Rank};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
@@ -41,7 +41,7 @@ pub fn read_log(
 pub struct KitFile {
     path: PathBuf,
     membership: Arc<Membership>,
-    number: Option<u64>,
+    rank: Option<Rank>,
     unread_since: Option<Instant>,
 }
 
@@ -71,8 +71,8 @@ impl KitFile {
         );
         kit.iter().for_each(|kit| membership.learn(&kit.manifest));
         let certificate = kit.map(|kit| kit.certificate);
-        let number = certificate.as_ref().map(Certificate::number);
-        Ok((Self { path, membership, number, unread_since }, certificate))
+        let rank = certificate.as_ref().map(Certificate::rank);
+        Ok((Self { path, membership, rank, unread_since }, certificate))
     }
 
     pub fn is_unread(&self) -> bool {
@@ -87,7 +87,7 @@ impl KitFile {
     ) {
         let mut retry = Retry::new("the exit kit's file", FIRST_KIT_INTERVAL);
         loop {
-            let interval = self.number.map_or(FIRST_KIT_INTERVAL, |_| REFRESH_INTERVAL);
+            let interval = self.rank.map_or(FIRST_KIT_INTERVAL, |_| REFRESH_INTERVAL);
             let ask = async {
                 sleep(jittered(interval)).await;
                 let (reply, replied) = oneshot::channel();
@@ -115,15 +115,15 @@ impl KitFile {
                 }
                 read => read,
             };
-            self.number = spawn_blocking(read).await??.map(|kit| kit.certificate.number());
+            self.rank = spawn_blocking(read).await??.map(|kit| kit.certificate.rank());
             self.unread_since = None;
         }
-        let number = Some(certificate.number());
+        let rank = Some(certificate.rank());
         let kit = ExitKit::of(&self.membership.manifest.borrow(), certificate);
-        if let Some(kit) = kit.filter(|_| number > self.number) {
+        if let Some(kit) = kit.filter(|_| rank > self.rank) {
             let path = self.path.clone();
             spawn_blocking(move || kit.write(&path)).await??;
-            self.number = number;
+            self.rank = rank;
         }
         Ok(())
     }

@@ -58,7 +58,7 @@ impl Folder {
     fn read(&self, kit: Option<&str>, found: &watch::Sender<Best>) {
         let add = |read: &Arc<Certificate>| {
             found.send_modify(|best| {
-                *best = best.iter().chain([read]).max_by_key(|it| it.rank()).cloned()
+                *best = best.take().filter(|it| it.outranks(Some(read))).or(Some(read.clone()))
             })
         };
         let Some(name) = kit else { return drop(read_log(&self.data, &self.manifest, add)) };

@@ -33,8 +33,7 @@ pub fn open(
     inputs: Inputs,
 ) -> Result<Stored> {
     let (mut log, db, mut summary) = open_store(config, head).context("`data`")?;
-    let logged = summary.best.as_ref().map(|best| best.number());
-    if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
+    if let Some(certificate) = kit_certificate.filter(|kit| kit.outranks(summary.best.as_deref())) {
         summary.best = Some(Arc::new(certificate));
     }
     let history = history::spawn(&db, &config.history)?;

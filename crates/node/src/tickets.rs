@@ -1,6 +1,6 @@
 //! Turns the API's calls into the core's tickets, and sends answers back to their callers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use headwater_format::Answer;
 use headwater_head::{Event, Reply, Ticket};
@@ -23,7 +23,11 @@ type Answers = Vec<(u64, Answer)>;
 
 struct Submission {
     tags: Vec<u64>,
-    /// One for each transfer that has had no answer but `Pending`.
+    /// The transfers that have had no answer but `Pending`, and the tickets of those that have had that.
+    open: usize,
+    pending: BTreeSet<Ticket>,
+    /// One for each that has had none. A `pending` one may wait for long in a healthy head, and its
+    /// resends with it, so they are no sign of overload.
     seats: Seats,
     answers: mpsc::UnboundedSender<Answers>,
 }
@@ -38,7 +42,9 @@ impl Tickets {
                     numbered.map(|((tag, _), ticket)| std::mem::replace(tag, ticket)).collect();
                 self.next += transfers.len() as u64;
                 if !transfers.is_empty() {
-                    self.submissions.insert(first, Submission { tags, seats, answers });
+                    let (open, pending) = (transfers.len(), BTreeSet::new());
+                    let submission = Submission { tags, open, pending, seats, answers };
+                    self.submissions.insert(first, submission);
                 }
                 Event::Submit { transfers, sender }
             }
@@ -57,7 +63,8 @@ impl Tickets {
         while let [(ticket, _), ..] = rest {
             let found = self.submissions.range_mut(..=ticket).next_back();
             let found = found.filter(|(first, open)| *ticket < **first + open.tags.len() as u64);
-            let Some((&first, Submission { tags, seats, answers: caller })) = found else {
+            let Some((&first, Submission { tags, open, pending, seats, answers: caller })) = found
+            else {
                 tracing::error!(ticket, "an answer has no caller; please report this");
                 rest = &rest[1..];
                 continue;
@@ -72,8 +79,16 @@ impl Tickets {
                 Some((_, message)) => message.extend(tagged),
                 None => messages.push((caller.clone(), tagged.collect())),
             }
-            seats.free(own.iter().filter(|(_, answer)| *answer != Answer::Pending).count());
-            if seats.count() == 0 {
+            for (ticket, answer) in own {
+                if *answer == Answer::Pending {
+                    pending.insert(*ticket);
+                } else {
+                    pending.remove(ticket);
+                    *open = open.saturating_sub(1);
+                }
+            }
+            seats.free((seats.count() + pending.len()).saturating_sub(*open));
+            if *open == 0 {
                 self.submissions.remove(&first);
             }
         }
@@ -98,6 +113,24 @@ mod tests {
     use headwater_server::Admission;
 
     use super::*;
+
+    #[test]
+    fn transfers_that_are_pending_leave_their_seats_to_others() {
+        let (mut tickets, now) = (Tickets::default(), Instant::now());
+        let tuning = headwater_head::Tuning { max_open_transfers: 2, ..Default::default() };
+        let admission = Admission::new(tuning, now);
+        let (answers, mut received) = mpsc::unbounded_channel();
+        for resend in 0..5 {
+            let seats = admission.admit([0].into_iter(), false, 0, now);
+            assert_eq!(seats.count(), 1, "resend {resend} is told `busy`");
+            let (transfers, answers) = (vec![(resend, Default::default())], answers.clone());
+            tickets.admit(Call::Submit { transfers, answers, sender: Default::default(), seats });
+            tickets.answer(vec![(resend, Answer::Pending)]);
+            assert_eq!(received.try_recv().unwrap(), [(resend, Answer::Pending)]);
+        }
+        tickets.answer((0..5).map(|ticket| (ticket, Answer::Saved { snapshot: 1 })).collect());
+        assert!(received.try_recv().unwrap().len() == 5 && tickets.is_empty());
+    }
 
     #[test]
     fn answers_reach_their_own_callers_in_order() {

@@ -125,9 +125,9 @@ impl App {
             };
             tokio::spawn(waiting).await.ok()?
         };
-        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, &[]))? {
+        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, self))? {
             None => Err(Problem::stopping()),
-            Some(Reply::Failed(failure)) => Err(failed(failure, &self.backend.names.borrow())),
+            Some(Reply::Failed(failure)) => Err(failed(failure, self)),
             Some(reply) => pick(reply).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
@@ -215,20 +215,33 @@ impl App {
     }
 }
 
-fn failed(failure: Failure, names: &[Option<String>]) -> Problem {
+fn failed(failure: Failure, app: &App) -> Problem {
     let text = failure.to_string();
     match failure {
         Failure::Stalled { waiting_for } => {
-            let named: Vec<_> = waiting_for.iter().map(|&it| name_of(names, it)).collect();
+            let names = app.backend.names.borrow();
+            let named: Vec<_> = waiting_for.iter().map(|&it| name_of(&names, it)).collect();
             let text = format!("{text}: it is waiting for {}", named.join(", "));
             let error = ApiError::new(ErrorCode::Stalled, text);
             Problem(ApiError { waiting_for: Some(waiting_for), ..error })
         }
+        // An earlier release's command has no such option, so the call itself is spelled out too.
+        Failure::Unvouched { best } => {
+            let order = serde_json::json!({ "confirm": app.head, "least_snapshot": best });
+            let text = format!(
+                "{text}. Compare it with your books, or with the other firms' `saved`. To close on it, \
+                 run `headwater close --least-snapshot {best}`, or: curl --json '{order}' \
+                 --oauth2-bearer \"$(cat admin.token)\" \"$HEADWATER_URL/v1/head/close\""
+            );
+            Problem::new(ErrorCode::ConfirmationNeeded, text)
+        }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
         Failure::Behind => Problem::new(ErrorCode::NotReady, text),
-        Failure::Group(_) | Failure::Amendment(_) | Failure::NoFuel { .. } => {
-            Problem::new(ErrorCode::Conflict, text)
-        }
+        Failure::Group(_)
+        | Failure::Amendment(_)
+        | Failure::NoFuel { .. }
+        | Failure::SnapshotTooOld { .. }
+        | Failure::HasLeft => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),
     }
 }

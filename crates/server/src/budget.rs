@@ -45,6 +45,8 @@ pub struct Budget {
     /// Its unanswered transfers. Changed only under the lock of `common.open`.
     open: AtomicUsize,
     questions: Arc<Semaphore>,
+    lookups: Arc<Semaphore>,
+    saved_balances: Arc<Semaphore>,
     statuses: Arc<Semaphore>,
     own_ledger_calls: Arc<Semaphore>,
 }
@@ -84,11 +86,23 @@ impl Budgets {
 
 impl Budget {
     fn new(common: Arc<Common>) -> Arc<Self> {
-        let [own_threads, questions, statuses, own_ledger_calls] =
-            [TOKEN_THREADS, TOKEN_QUESTIONS as usize, TOKEN_STATUSES, TOKEN_LEDGER_CALLS]
+        let [questions, lookups, saved_balances] =
+            [(); 3].map(|()| Arc::new(Semaphore::new(TOKEN_QUESTIONS as usize)));
+        let [own_threads, statuses, own_ledger_calls] =
+            [TOKEN_THREADS, TOKEN_STATUSES, TOKEN_LEDGER_CALLS]
                 .map(|permits| Arc::new(Semaphore::new(permits)));
         let (credit, open) = (Credit::new(), AtomicUsize::new(0));
-        Arc::new(Self { credit, own_threads, common, open, questions, statuses, own_ledger_calls })
+        Arc::new(Self {
+            credit,
+            own_threads,
+            common,
+            open,
+            questions,
+            lookups,
+            saved_balances,
+            statuses,
+            own_ledger_calls,
+        })
     }
 
     pub fn count_open(&self, added: usize, removed: usize) {
@@ -127,7 +141,6 @@ impl Budget {
         match question {
             Question::Barrier
             | Question::Balance { .. }
-            | Question::ExecutedBalance { .. }
             | Question::AccountBalance { .. }
             | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
             Question::Accounts { .. }
@@ -139,10 +152,13 @@ impl Budget {
             | Question::Records { .. }
             | Question::Account { .. }
             | Question::Holders { .. }
-            | Question::Page { .. }
-            | Question::Lookup { .. }
-            | Question::Receipt { .. } => take(&self.questions, DEAR_QUESTION).await,
-            // These need no peer, so they must not queue behind reads that a stall holds up.
+            | Question::Page { .. } => take(&self.questions, DEAR_QUESTION).await,
+            // The rest need no peer, or none for a final answer. So they must not queue behind reads
+            // that a stall holds up.
+            Question::Lookup { .. } | Question::Receipt { .. } => {
+                take(&self.lookups, DEAR_QUESTION).await
+            }
+            Question::ExecutedBalance { .. } => take(&self.saved_balances, 1).await,
             _ => take(&self.statuses, 1).await,
         }
     }

@@ -13,7 +13,8 @@ impl World {
             if self.setup.amends && self.dice.percent(70) {
                 let mut manifest = self.heads[self.nodes[node].head].cast.manifest.amended();
                 manifest.terms.checkpoint_transfers += 20;
-                let approval = Box::new(Approval { manifest, most_owned: Default::default() });
+                let (most_owned, despite) = Default::default();
+                let approval = Box::new(Approval { manifest, most_owned, despite });
                 let stands = self.dice.percent(95);
                 self.ask(node, Request::Approve(stands.then_some(approval)));
             }

@@ -91,7 +91,7 @@ impl World {
 
     pub fn offer(&mut self, transfer: Transfer) {
         let operation = transfer.body.operation.as_deref();
-        if operation.is_some_and(|operation| (self.censor)(operation)) {
+        if self.takes_no_offers || operation.is_some_and(|operation| (self.censor)(operation)) {
             return;
         }
         let name = operation.map_or("a payment", name_of);

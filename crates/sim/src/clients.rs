@@ -71,7 +71,7 @@ impl World {
         self.tickets += 1;
         let signed_before = self.signed_by(node);
         let (ticket, head) = (self.tickets, &mut self.heads[self.nodes[node].head]);
-        head.may_close |= matches!(request, Request::Close | Request::End);
+        head.may_close |= request.is_close() || request == Request::End;
         let question = Question {
             node,
             request: request.clone(),

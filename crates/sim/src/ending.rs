@@ -64,9 +64,11 @@ impl World {
                 match closer {
                     // A group that has no leader waits a while for one.
                     Some(node) if self.group_of(node).is_some() => {
-                        _ = self.reply_to(node, Request::Close)?
+                        _ = self.reply_to(node, Request::CloseFrom { least_snapshot: 0 })?
                     }
-                    _ => closer.into_iter().for_each(|node| _ = self.ask(node, Request::Close)),
+                    _ => closer.into_iter().for_each(|node| {
+                        _ = self.ask(node, Request::CloseFrom { least_snapshot: 0 })
+                    }),
                 }
             }
         }
@@ -444,7 +446,7 @@ impl World {
         } else {
             self.paths.reach("ending: one member closes");
         }
-        self.reply_to(survivor, Request::Close)?;
+        self.reply_to(survivor, Request::CloseFrom { least_snapshot: 0 })?;
         Ok(false)
     }
 

@@ -138,9 +138,10 @@ impl World {
                 known_final: query.known_final,
                 view,
                 inherited: None,
-                offer_answered: Some(sent),
+                offer_answered: Some(sent).filter(|_| !self.takes_no_offers),
             };
             let process = this.process.as_mut().expect("it has just polled");
+            let is_first = process.shown_height.is_none();
             if tip_age_ms.is_some() {
                 let was_out = match process.shown_height.replace(tip.height) {
                     Some(shown) => shown + headwater_lookout::LEASE_BLOCKS < tip.height,
@@ -154,6 +155,8 @@ impl World {
                 process.gateways.on_working(gateway, now_ms);
             }
             let delay_us = self.dice.up_to(self.setup.block_us() / 5);
+            // A start seals nothing until then, so a ledger that is always slow would hide its races.
+            let delay_us = if is_first && delay_us.is_multiple_of(2) { 0 } else { delay_us };
             self.schedule(node, delay_us, Task::Event(Event::Ledger(Box::new(sighting))));
         }
     }

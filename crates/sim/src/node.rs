@@ -457,9 +457,14 @@ impl World {
 
     fn poll(&mut self, node: usize) -> Verdict {
         let now = self.nodes[node].clock(self.agenda.now_us());
+        let lies = self.nodes[node].lies;
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         process.will_poll = false;
-        let effects = process.core.poll(now);
+        let effects = match lies {
+            // Its low heights come from views that it keeps from itself.
+            true => headwater_mutants::ignoring("seal-on-an-old-view", || process.core.poll(now)),
+            false => process.core.poll(now),
+        };
         let at_us = process.core.wake_at_us().max(now.mono_us + 1);
         if at_us < process.wake_at_us {
             process.wake_at_us = at_us;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Hash, Header, HeaderRef, HeaderSignature, Hold, Parcel, Round, Transfer};
-use headwater_head::{LinkId, Message, Request, Ticket};
+use headwater_head::{LinkId, Message, Ticket};
 use headwater_store::Record;
 
 use crate::Verdict;
@@ -203,7 +203,7 @@ impl World {
             require!(P4, !is_silent, "node {} has said nothing about ticket {ticket}", sent.node);
         }
         for asked in self.heads.iter().flat_map(|head| head.history.questions.values()) {
-            let waits = asked.request == Request::Close && asked.reply.is_none() && !asked.cut_off;
+            let waits = asked.request.is_close() && asked.reply.is_none() && !asked.cut_off;
             let is_silent = waits && is_overdue(asked.node, asked.sent_us);
             require!(P5, !is_silent, "node {} has not begun its operator's close", asked.node);
         }

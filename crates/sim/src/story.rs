@@ -307,7 +307,7 @@ impl World {
     fn close_at_random(&mut self, head: usize, node: usize) {
         self.hatch_plot(head);
         match self.dice.index(4) {
-            0 => _ = self.ask(node, Request::Close),
+            0 => _ = self.ask(node, Request::CloseFrom { least_snapshot: 0 }),
             1 => self.heads[head]
                 .seats
                 .clone()

@@ -85,6 +85,8 @@ pub struct World {
     pub dice: Dice,
     /// Operations for which this is true never reach the ledger.
     pub censor: fn(&Operation) -> bool,
+    /// Every gateway passes views, and no offer.
+    pub takes_no_offers: bool,
     pub(crate) agenda: Agenda<Action>,
     pub(crate) network: Network,
     pub(crate) calls: Calls,
@@ -115,6 +117,7 @@ impl World {
             paths: Paths::default(),
             dice: Dice::new(seed),
             censor: |_| false,
+            takes_no_offers: false,
             agenda: Agenda::new(),
             network: Network::default(),
             calls: Calls::default(),

@@ -109,6 +109,20 @@ impl OwnLane {
         })
     }
 
+    /// Whether the transfer has met that `objection` only because the head's height lags behind.
+    pub fn would_pass_at(
+        &self,
+        final_height: u64,
+        objection: Objection,
+        excerpt: &Excerpt,
+        one: &Checked,
+    ) -> bool {
+        objection == Objection::Invalid(Invalid::UnpaidListFull)
+            && one.sound().is_ok_and(|sound| {
+                excerpt.rooms().has_room_at(final_height, self.member, Room::needed_by(&sound))
+            })
+    }
+
     /// As the lane will leave it, but for its count of `Rekey`s: a second one waits for the first.
     fn record(&self, excerpt: &Excerpt, account: &Address, keeps_last: bool) -> Account {
         let mut record = excerpt.records.or_initial(account);

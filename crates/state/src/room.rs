@@ -165,6 +165,14 @@ impl Rooms<'_> {
         Ok(())
     }
 
+    /// Whether there would be room after an empty round at that height, as withdrawals grow old.
+    pub fn has_room_at(&self, ledger_height: u64, lane: usize, needed: Room) -> bool {
+        let header = &Header { ledger_height, ..self.header.clone() };
+        let withdrawal_lanes = &mut self.withdrawal_lanes.clone();
+        withdrawal_lanes.forget_old(header);
+        Rooms { header, withdrawal_lanes, ..*self }.check(lane, Room::default(), needed).is_ok()
+    }
+
     pub fn records_left(&self, lane: usize) -> u64 {
         self.entry_slice().max(LEAST_RECORDS).saturating_sub(self.records_made[lane])
     }

@@ -1,14 +1,16 @@
 //! Leaving a head with no node: what an exit will do, and doing it.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
     Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, PublicKey, SecretKey, Sum,
 };
-use headwater_guard::Guard;
-use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
+use headwater_guard::{Guard, exit_fuel};
+use headwater_http::retry::Retry;
+use headwater_ledger_net::{LedgerClient, LedgerError, Lookout, Stamp, Views};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
@@ -18,6 +20,8 @@ use crate::{Best, KnownManifest, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
     A deposit to it can be recovered after its deadline";
+
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Exit {
     /// Kits may come from other members, so only the ledger is believed about later manifests.
@@ -71,23 +75,21 @@ pub enum Step {
 }
 
 impl Exit {
-    /// `closer` is the member's head or funds key.
-    pub fn new(
+    /// `closer` is the member's head or funds key. A kit may be from before that key came, so it is
+    /// looked up in the ledger's manifests. This waits for as long as the ledger is out of reach.
+    pub async fn new(
         ledger: LedgerClient,
         manifest: Manifest,
         closer: SecretKey,
         fuel: SecretKey,
     ) -> Result<Self> {
-        let key = closer.public();
-        let member = manifest.funds_of(&key);
-        let funds = member.with_context(|| {
-            format!(
-                "{key} is not the head key or funds key of any member of this head. If the kit is \
-                 from before this head key, give the funds key"
-            )
-        })?;
-        let ledger = ledger.expecting(Stamp::known_from(&manifest, None));
+        let (key, ledger) = (closer.public(), ledger.expecting(Stamp::known_from(&manifest, None)));
+        let views = Views::new(&ledger, &manifest, fuel.public());
         let manifest = KnownManifest::new(manifest.first().clone());
+        manifest.on_view(&look(&views).await?);
+        let funds = manifest.get().funds_of(&key).with_context(|| {
+            format!("{key} is not the head key or funds key of any member of this head")
+        })?;
         Ok(Self { manifest, funds, closer, fuel, ledger, may_close: true })
     }
 
@@ -101,21 +103,14 @@ impl Exit {
     }
 
     /// The head's newest manifest on the ledger, which goes on following it while the exit runs.
-    pub async fn manifest(&self) -> Result<KnownManifest> {
-        self.manifest.on_view(&self.views().look().await?);
-        Ok(self.manifest.clone())
+    pub fn manifest(&self) -> KnownManifest {
+        self.manifest.clone()
     }
 
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
         // No later answer may be older than the certificate.
         self.ledger.expecting(Stamp::known_from(&self.manifest.get(), Some(best)));
-        let views = self.views();
-        let mut view = views.look().await?;
-        // A URL that is stuck would hide a close. If there is none, there is no hurry.
-        if !view.shows_close() {
-            self.ledger.hear_every_url().await;
-            view = self.views().look().await?;
-        }
+        let view = look(&self.views()).await?;
         let mut forecast = self.forecast_at(&view, best).context(NOT_OPENED)?;
         ensure!(
             !forecast.steps.contains(&Step::Close) || self.can_close(&view, best),
@@ -215,7 +210,7 @@ impl Exit {
             assets: manifest
                 .other_sums(&member.map(|it| header.member_amounts(it)).unwrap_or_default()),
             paid_to: Address::owner_only(self.funds),
-            fees: terms.dispute_fee.max(view.min_fee).saturating_mul(steps.len() as u64),
+            fees: exit_fuel(view, &manifest, Some(best)).needs,
             fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),
             steps,
             blocks_until_paid,
@@ -225,5 +220,30 @@ impl Exit {
             lists_unpaid: view.head.as_ref().map_or(0, |it| it.lists.len()),
             pages_unpaid: header.other_owners.page_count().saturating_sub(pages_paid as u64),
         })
+    }
+}
+
+/// A URL that is stuck would hide a close or a manifest. If there is no close, there is no hurry.
+async fn look(views: &Views) -> Result<HeadView> {
+    let view = look_until_answered(views).await?;
+    if view.shows_close() {
+        return Ok(view);
+    }
+    views.client().hear_every_url().await;
+    look_until_answered(views).await
+}
+
+/// A window may be running, so an outage is waited out. A wrong URL is an error.
+async fn look_until_answered(views: &Views) -> Result<HeadView> {
+    let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
+    loop {
+        match views.look().await {
+            out @ Err(
+                LedgerError::Unreachable { .. } | LedgerError::Failed { status: 500.., .. },
+            ) => {
+                retry.check(out).await;
+            }
+            answer => return Ok(answer?),
+        }
     }
 }

@@ -110,8 +110,8 @@ impl Sentry {
 
     /// Takes the certificate for the guard at once. Never blocks.
     pub fn glance_at(&self, contact: &Contact) {
-        let best = self.best.borrow().as_deref().map(Certificate::rank);
-        let offered = contact.memory.certificate().filter(|it| Some(it.rank()) > best);
+        let best = self.best.borrow().clone();
+        let offered = contact.memory.certificate().filter(|it| it.outranks(best.as_deref()));
         self.raise(offered.filter(|it| it.verify_in_its_edition(&self.manifest.get()).is_ok()));
     }
 
@@ -160,7 +160,7 @@ impl Sentry {
 
     fn raise(&self, found: Option<&Arc<Certificate>>) {
         self.best.send_if_modified(|best| {
-            let is_higher = found.map(|it| it.rank()) > best.as_ref().map(|it| it.rank());
+            let is_higher = found.is_some_and(|it| it.outranks(best.as_deref()));
             if is_higher {
                 *best = found.cloned();
             }
@@ -244,14 +244,8 @@ impl Sentry {
     pub fn on_view(&self, view: &HeadView, guard: &Guard, lookout: &Lookout) {
         self.manifest.on_view(view);
         let open = view.head.as_ref().filter(|_| !view.shows_close());
-        let announced = open.and_then(|head| head.announced());
         let now = LedgerSeen {
-            too_dear: announced
-                .filter(|it| {
-                    it.terms.dispute_fee > view.terms(it).dispute_fee
-                        && !Guard::has_reserve_for(view, it)
-                })
-                .map(Manifest::edition),
+            too_dear: guard.too_dear(view),
             height: view.tip.height,
             phase: describe(view),
             number: open.map(|head| head.certificate.number()),

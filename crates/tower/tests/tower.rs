@@ -276,8 +276,8 @@ async fn an_exit_does_what_it_forecast_and_outlasts_rollbacks() {
     let stage = Stage::new().await;
     let (manifest, funds) = (&stage.head.manifest, &stage.head.members[1].funds);
     let (ledger, fuel) = (&stage.ledger, stage.fuel("exit").await);
-    assert!(Exit::new(ledger.clone(), manifest.clone(), fuel.clone(), fuel.clone()).is_err());
-    let exit = Exit::new(ledger.clone(), manifest.clone(), funds.clone(), fuel).unwrap();
+    assert!(Exit::new(ledger.clone(), manifest.clone(), fuel.clone(), fuel.clone()).await.is_err());
+    let exit = Exit::new(ledger.clone(), manifest.clone(), funds.clone(), fuel).await.unwrap();
     let forecast = exit.forecast(&stage.newest).await.unwrap();
     assert_eq!((forecast.amount, forecast.blocks_until_paid), (400, WINDOW + 2));
     assert_eq!(forecast.steps, [Step::Close, Step::Settle]);
@@ -389,7 +389,8 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
     let stage = Stage::new().await;
     stage.post(stage.head.close(0, Some(stage.stale.clone()))).await;
     let (manifest, funds) = (stage.head.manifest.clone(), stage.head.members[1].funds.clone());
-    let exit = Exit::new(stage.ledger.clone(), manifest, funds, stage.fuel("exit").await).unwrap();
+    let exit =
+        Exit::new(stage.ledger.clone(), manifest, funds, stage.fuel("exit").await).await.unwrap();
     let (exit, (_best, best)) =
         (exit.without_closing(), watch::channel(Some(stage.newest.clone().into())));
     let ledger_does = async {

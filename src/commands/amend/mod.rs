@@ -4,7 +4,7 @@ mod draft;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::Approval;
+use headwater_client::api::{Approval, LeaversRisk};
 use headwater_files::{read_manifest, write_manifest};
 use headwater_format::{Amounts, Manifest, Unit};
 use headwater_ledger_net::Stamp;
@@ -45,6 +45,12 @@ enum Step {
         /// For a member that leaves: the most that it may still own then, as 100 or EUR=1.50. It can be repeated.
         #[arg(long, value_name = "[CODE=]AMOUNT")]
         most_owned: Vec<String>,
+        /// For a member that leaves: go although it has `pending` transfers. Their clients must send them to another member.
+        #[arg(long)]
+        despite_pending: bool,
+        /// For a member that leaves: go although too many deposits wait for it to see whether any pays it.
+        #[arg(long)]
+        despite_unseen_deposits: bool,
         #[command(flatten)]
         node: NodeArgs,
     },
@@ -97,7 +103,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 return super::manifest::show(&manifest, out);
             }
             Step::TakeBack { node } => node.client()?.take_back().await?,
-            Step::Approve { file, fingerprint, most_owned, node } => {
+            Step::Approve {
+                file,
+                fingerprint,
+                most_owned,
+                despite_pending,
+                despite_unseen_deposits,
+                node,
+            } => {
                 let manifest = read_manifest(&file)?;
                 ensure!(
                     manifest.hash().fingerprint().eq_ignore_ascii_case(&fingerprint),
@@ -106,7 +119,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     file.display()
                 );
                 let most_owned = amounts(&manifest, &most_owned).context("--most-owned")?;
-                node.client()?.approve(&Approval { manifest: manifest.alone(), most_owned }).await?
+                let despite = [
+                    despite_pending.then_some(LeaversRisk::Pending),
+                    despite_unseen_deposits.then_some(LeaversRisk::UnseenDeposits),
+                ];
+                let (manifest, despite) =
+                    (manifest.alone(), despite.into_iter().flatten().collect());
+                node.client()?.approve(&Approval { manifest, most_owned, despite }).await?
             }
         };
         out.result(&accepted, &accepted.message);

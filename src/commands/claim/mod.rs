@@ -3,7 +3,7 @@ mod lists;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use headwater_claim::{Pages, pay_all, pay_lists, pay_page, rebuild};
+use headwater_claim::{Pages, newest, pay_all, pay_lists, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
 use headwater_format::{Address, Amounts, Asset, Manifest, PublicKey, SecretKey, Sum};
 use headwater_ledger_net::Views;
@@ -70,11 +70,6 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     let mut views = Views::new(&ledger, &manifest, payer.public());
     let view = views.look().await?;
     let manifest = view.manifest_after(manifest.first()).unwrap_or(manifest.first()).clone();
-    let last = view.final_certificate().with_context(|| {
-        let phase = describe(&view);
-        format!("the head is {phase}: a page can be claimed once the head's settlement is final")
-    })?;
-
     if let Some(path) = &args.lists {
         let lists = lists::read(path).with_context(|| format!("--lists {}", path.display()))?;
         let (paid, unpaid) =
@@ -90,6 +85,16 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         );
         return Ok(());
     }
+    if args.all && view.final_certificate().is_none() {
+        // The ledger pays a list at any stage.
+        let pages = newest(&manifest, args.data.as_deref(), archive.as_ref())?;
+        let (paid, _) = pay_lists(&mut views, &manifest, &|hash| pages.list(hash), &payer).await?;
+        out.progress(format_args!("paid {} lists of withdrawals", paid.len()));
+    }
+    let last = view.final_certificate().with_context(|| {
+        let phase = describe(&view);
+        format!("the head is {phase}: a page can be claimed once the head's settlement is final")
+    })?;
     let owner = args.owner.unwrap_or(payer.public());
     let (mut found, units) = (Vec::new(), manifest.units());
     if args.data.is_some() || archive.is_some() {

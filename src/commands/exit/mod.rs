@@ -54,10 +54,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (search, unread) = Search::new(&args.kits, &args.ask_node, &args.ask_tower)?;
     let key = read_key(&args.key)?;
     let fuel_key = args.fuel_key.as_deref().map_or(Ok(key.clone()), read_key)?;
-    let exit = Exit::new(args.ledger.client()?, search.manifest.clone(), key, fuel_key)?;
-    let exit = if args.yes { exit } else { exit.without_closing() };
+    let ledger = args.ledger.client()?;
     super::block_on(async {
-        let known = exit.manifest().await?;
+        if args.dry_run {
+            // Only a real run waits for a ledger that is out of reach.
+            ledger.info().await?;
+        }
+        let exit = Exit::new(ledger, search.manifest.clone(), key, fuel_key).await?;
+        let exit = if args.yes { exit } else { exit.without_closing() };
+        let known = exit.manifest();
         let unread = unread.into_iter().chain(search.learn(&known)?).collect();
         let failures = search.ask().await;
         let forecast = exit.forecast(&search.best()).await?;

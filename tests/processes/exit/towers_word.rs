@@ -74,12 +74,15 @@ impl Hurried {
 
     async fn assert_nothing_is_saved(&self, meanwhile: impl Future<Output = ()>) {
         let net = &self.stage.devnet;
-        let is_withheld =
-            |it: &Status| it.condition == Condition::Stalled && it.certified > Some(self.saved);
+        // It has caught up, so only the lease keeps it from sealing and holding.
+        let is_withheld = |it: &Status| {
+            it.condition == Condition::Stalled
+                && it.obstacle.as_ref().is_some_and(|why| why.contains("main ledger"))
+        };
         tokio::select! {
             answer = net.save(CHEAT, &self.unsent) => panic!("it was answered: {answer:?}"),
             status = async { meanwhile.await; net.wait_for_status(HONEST, is_withheld).await } => {
-                assert!(status.saved < status.certified.unwrap());
+                assert!(status.saved <= self.saved);
             }
         }
     }

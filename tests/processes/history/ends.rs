@@ -4,6 +4,7 @@ use headwater_files::{ExitKit, SETTLEMENT_FILE, Settlement, pretty_json};
 use headwater_reconcile::{Archive, verify};
 
 use super::*;
+use crate::ledger_path::{Passes, put_behind_gateway};
 
 async fn wait_until_stored(pair: &Pair, last: u64) {
     let stored = stored_folder(&pair.net);
@@ -29,12 +30,12 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
     let (net, client) = (&pair.net, pair.net.client(member(0)).unwrap());
     let (history, stored) = (net.data_folder(member(0)).join("history"), stored_folder(net));
 
-    // With no lease, the members sign and hold nothing.
-    net.ledger().unwrap().pause();
-    for index in [0, 1] {
-        net.wait_for_status(member(index), |it| it.ledger.as_ref().is_some_and(|it| it.is_lost))
-            .await;
-    }
+    // With no lease, as its offers fail, member 1 signs and holds nothing.
+    let gateway = put_behind_gateway(net).await.unwrap();
+    gateway.send_replace(Passes::OnlyReads);
+    net.member(member(1)).kill();
+    net.member(member(1)).start().unwrap();
+    net.wait_for_status(member(1), |it| it.ledger.as_ref().is_some_and(|it| it.offers_fail)).await;
     let saved = client.status().await.unwrap().member.saved;
     let certificate = client.snapshot(saved).await.unwrap();
     net.member(member(1)).pause();
@@ -46,7 +47,6 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
     let unsaved = files_in(&history, ".part").into_iter().max().unwrap();
 
     net.members().for_each(|(_, process)| process.kill());
-    net.ledger().unwrap().resume();
     let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
     ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
     let keys = "--key head.key --fuel-key fuel.key --yes";

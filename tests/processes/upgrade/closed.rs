@@ -12,7 +12,7 @@ async fn the_only_firm_that_upgraded_leaves_alone(release: Release) -> Result<()
     let (net, certified) = (&old.net, old.facts().members[BOLT].certified);
     net.member(member(BOLT)).start()?;
     net.wait_for_status(member(BOLT), |status| status.certified == Some(certified)).await;
-    net.client(member(BOLT))?.close(net.plan().manifests[0].head_id()).await?;
+    net.client(member(BOLT))?.close_from(net.plan().manifests[0].head_id(), certified).await?;
     assert_eq!(old.settle_on_at_least(certified).await?, certified);
     old.wait_until_all_paid(certified).await
 }

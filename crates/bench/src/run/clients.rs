@@ -149,7 +149,8 @@ impl Clients {
             for attempt in 0.. {
                 let outcome = match fault.kind {
                     FaultKind::End => client.end(self.id).await,
-                    _ => client.close(self.id).await,
+                    // A workload's order holds whatever the member has been through.
+                    _ => client.close_from(self.id, 0).await,
                 };
                 let Err(error) = outcome else { return };
                 if attempt == 0 {

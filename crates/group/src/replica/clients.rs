@@ -45,8 +45,8 @@ impl Replica {
         if self.mates.is_retired() || self.member.outlook().has_given_up {
             self.calls.give_up();
         }
-        while let Some(ticket) = self.calls.take_overdue_close(&mut self.out) {
-            self.close_alone(ticket);
+        while let Some(order) = self.calls.take_overdue_close(&mut self.out) {
+            self.close_alone(order);
         }
         if let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) {
             for calling in calls {
@@ -72,12 +72,12 @@ impl Replica {
     }
 
     /// A leader's close needs a majority, and a follower's only its own disk.
-    fn close_alone(&mut self, ticket: Ticket) {
+    fn close_alone(&mut self, order: Calling) {
         if let Some(consensus) = self.consensus.as_mut().filter(|_| self.stage.is_leading()) {
             consensus.step_down(0, self.now.mono_us);
             self.note_deposed();
         }
-        self.call_member(None, Calling::Request(ticket, Request::Close));
+        self.call_member(None, order);
     }
 
     pub(super) fn on_forwarded(&mut self, from: LinkId, term: u64, calling: Calling) {

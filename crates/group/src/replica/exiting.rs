@@ -16,7 +16,7 @@ impl Replica {
     /// the certificate only from its log, and takes it for one that a liar showed late.
     pub(super) fn share_certificate(&mut self, seat: Seat, theirs: Health) {
         let outlook = self.member.outlook();
-        if let Some(own) = outlook.own.filter(|it| Some(it.number()) > theirs.best).cloned()
+        if let Some(own) = outlook.own.filter(|it| Some(it.rank()) > theirs.best).cloned()
             && (theirs.is_adrift || outlook.is_closing)
             && !mutant("share-no-certificate")
         {
@@ -26,7 +26,7 @@ impl Replica {
 
     /// A node that has decided with no leader may have no path to the main ledger.
     pub(super) fn close_with_mate(&mut self, theirs: Health) {
-        let best = self.member.outlook().best.map(|it| it.number());
+        let best = self.member.outlook().best.map(|it| it.rank());
         let why = theirs.closes_because.filter(|_| !mutant("keep-a-close-to-oneself"));
         if let Some(why) = why.filter(|_| theirs.best <= best) {
             self.tell(GroupNews::MateCloses(why));
@@ -102,7 +102,7 @@ impl Replica {
         let has_mate = mate.is_some_and(could_close) || mutant("close-with-no-mate");
         self.leaderless.count(has_mate, self.member.outlook().tip, self.now.mono_us);
         mate.and_then(|it| it.waited).into_iter().for_each(|it| self.leaderless.keep_for_mate(it));
-        let best = self.member.outlook().best.map(|it| it.number());
+        let best = self.member.outlook().best.map(|it| it.rank());
         let has_best = best >= mate.and_then(|it| it.best);
         let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
         let is_due = self.blocks_until_leaderless_close() == Some(0);

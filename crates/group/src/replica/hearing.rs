@@ -7,18 +7,20 @@
 //! was saved before it started. It learns that from both mates together, from a leader that has heard
 //! every peer since they were linked, or from a partner without which nothing can have been saved.
 
+use headwater_format::Rank;
 use headwater_head::{GroupLog, GroupNews, Outlook};
 use headwater_mutants::mutant;
 
 use super::Replica;
 use crate::consensus::Seat;
+use crate::health::Health;
 use crate::pair::NodeId;
 
 impl Replica {
     /// Of the certificate that it would close with. Its member may have yet to run what its log has.
-    pub(super) fn best_number(&self, outlook: &Outlook) -> Option<u64> {
+    pub(super) fn best_rank(&self, outlook: &Outlook) -> Option<Rank> {
         let logged = self.log.content().facts().best.as_ref().filter(|_| !outlook.is_closing);
-        outlook.own.into_iter().chain(logged).map(|it| it.number()).max()
+        outlook.own.into_iter().chain(logged).map(|it| it.rank()).max()
     }
 
     /// That mate, if no other node can have a saved certificate from before it started that this
@@ -32,9 +34,11 @@ impl Replica {
     pub(super) fn share_hearing(&mut self) {
         let outlook = self.member.outlook();
         let (me, best, has_heard) =
-            (self.mates.my_id(), self.best_number(&outlook), outlook.has_heard_peers);
-        let witnesses = Seat::BOTH
-            .map(|seat| self.mates.health(seat).filter(|it| it.has_heard_peers && it.best <= best));
+            (self.mates.my_id(), self.best_rank(&outlook), outlook.has_heard_peers);
+        // A mate that has yet to learn of a change of members has heard the former ones.
+        let is_witness =
+            |it: &Health| it.has_heard_peers && it.seating == outlook.seating && it.best <= best;
+        let witnesses = Seat::BOTH.map(|seat| self.mates.health(seat).filter(is_witness));
 
         let pair = self.pair().filter(|_| has_heard);
         self.sure_partner = Seat::BOTH.into_iter().find_map(|seat| {

@@ -16,7 +16,7 @@ pub(super) struct Reports {
     /// The leader's last status: its condition, the links that it went on, and when the next is due.
     told: Option<(Condition, [Option<head::LinkId>; 2])>,
     tell_at_us: u64,
-    at_tower: Option<u64>,
+    at_tower: Option<headwater_format::Rank>,
     /// When the watchtower last said that it is ready. None if there is none.
     tower_ready_us: Option<u64>,
     /// When it looked, and the best certified round of any node then.
@@ -86,7 +86,7 @@ impl Replica {
             },
             paths: self.paths(),
             certified: outlook.certified.unwrap_or(0),
-            best: self.best_number(&outlook),
+            best: self.best_rank(&outlook),
             is_adrift: self.reports.led_us + ADRIFT_US <= self.now.mono_us,
             history_from,
             is_filling_in,
@@ -95,6 +95,7 @@ impl Replica {
             close_hold: outlook.close_hold,
             closes_because: outlook.close_reason.filter(|_| !is_leading),
             has_heard_peers: outlook.has_heard_peers,
+            seating: outlook.seating,
             vouches_for: Seat::BOTH.map(|seat| self.vouches_for(seat, outlook.all_heard_us)),
             synced: self.log.synced(),
             is_disk_hung: self.out.disk_wait_us() >= HUNG_DISK_US && !self.has_log_failed,
@@ -138,8 +139,8 @@ impl Replica {
         let best =
             if mutant("give-the-tower-any-certificate") { outlook.best } else { outlook.own };
         let best = best.filter(|_| self.stage.is_leading());
-        if let Some(best) = best.filter(|best| Some(best.number()) > self.reports.at_tower) {
-            self.reports.at_tower = Some(best.number());
+        if let Some(best) = best.filter(|best| Some(best.rank()) > self.reports.at_tower) {
+            self.reports.at_tower = Some(best.rank());
             self.out.pass_on(head::Effect::ToTower(head::Contact::of(best.clone()).into()));
         }
     }

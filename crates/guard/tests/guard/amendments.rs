@@ -106,3 +106,27 @@ fn the_announcement_waits_for_a_joiner_but_not_for_ever() {
         });
     }
 }
+
+#[test]
+fn an_approved_fee_that_the_keys_cannot_afford_stops_no_withdrawal() {
+    let mut world = World::funded(&[2]);
+    let head = &mut world.heads[0];
+    let mut manifest = head.script.manifest.amended();
+    manifest.terms.dispute_fee *= 10;
+    head.members.iter_mut().for_each(|member| member.guard.expect(Some(manifest.clone())));
+    head.withdraw(7);
+    world.run_until(3, |world| world.ledger.balance(&world.heads[0].funds(0)) == 7);
+}
+
+#[test]
+fn no_reserve_is_made_for_a_fee_whose_approval_is_taken_back() {
+    let mut world = World::funded(&[2]);
+    let mut manifest = world.heads[0].script.manifest.amended();
+    manifest.terms.dispute_fee += manifest.terms.dispute_fee / 2;
+    let guard = &mut world.heads[0].members[1].guard;
+    guard.expect(Some(manifest));
+    guard.take_back();
+    world.offers_sent = 0;
+    world.run(3);
+    assert_eq!(world.offers_sent, 0);
+}

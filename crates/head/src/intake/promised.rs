@@ -34,6 +34,10 @@ impl Promised {
         self.0.lock().open.get(id).map(|(_, bytes)| bytes.clone())
     }
 
+    pub fn has_pending(&self) -> bool {
+        !self.0.lock().open.is_empty()
+    }
+
     /// Its bytes, and why it was skipped if it has been.
     pub fn find(&self, id: &TransferId) -> Option<(Bytes, Option<Invalid>)> {
         let known = self.0.lock();

@@ -132,7 +132,7 @@ impl Screen {
             Ok(()) => {}
             Err(Objection::Invalid(reason)) if Answer::for_invalid(reason).is_final() => {}
             Err(objection) => {
-                if self.needs_round(checked, excerpt.header().ledger_height, final_height) {
+                if self.needs_round(checked, objection, excerpt, final_height) {
                     (self.asked_height, self.wants_round) = (final_height, true);
                 }
                 return Err(objection);
@@ -159,7 +159,7 @@ impl Screen {
         let (since_us, before) = candidate.failed.map_or((now_us, None), |it| (it.0, Some(it.1)));
         let is_confirmed = before == Some(objection) || mutant("judge-by-unsaved-work");
         let (needs_round, has_waited) = (
-            self.needs_round(&candidate.checked, header.ledger_height, final_height),
+            self.needs_round(&candidate.checked, objection, excerpt.0, final_height),
             candidate.waits >= MAX_WAITS,
         );
         match objection {
@@ -183,12 +183,24 @@ impl Screen {
         }
     }
 
-    /// Only a round can prove that a transfer has expired, and an idle head runs none. So for each
-    /// final block, one transfer that needs that proof asks for a round. The rest wait behind it.
-    fn needs_round(&self, checked: &Checked, height: u64, final_height: u64) -> bool {
+    /// Only a round raises the head's height, which proves that a transfer has expired, or frees room
+    /// for it. An idle head runs none. So for each final block, one such transfer asks for a round.
+    /// The rest wait behind it.
+    fn needs_round(
+        &self,
+        checked: &Checked,
+        objection: Objection,
+        excerpt: &Excerpt,
+        final_height: u64,
+    ) -> bool {
+        let lag = excerpt.header().ledger_height..final_height;
         let last = checked.transfer().and_then(|transfer| transfer.body.valid_until);
-        last.is_some_and(|last| (height..final_height).contains(&last))
-            && self.asked_height < final_height
+        let would_pass = || {
+            self.lane.would_pass_at(final_height, objection, excerpt, checked)
+                && !mutant("room-by-an-old-height")
+        };
+        self.asked_height < final_height
+            && (last.is_some_and(|it| lag.contains(&it)) || would_pass())
     }
 
     /// The first transfer that can be judged again, now that `ended` of the lane's have ended.

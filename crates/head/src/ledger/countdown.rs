@@ -74,8 +74,12 @@ pub(crate) struct Countdown {
 #[derive(Default)]
 struct Outage {
     watched_since_us: Option<u64>,
-    was_leased: bool,
+    is_leased: bool,
     last_tip: u64,
+    /// The tip at the last look that found a lease.
+    leased_tip: Option<u64>,
+    /// Of the blocks that the last look found, those in which it could have saved.
+    new_leased_blocks: u64,
     spared_to_height: u64,
     spared_until_us: u64,
 }
@@ -107,7 +111,6 @@ impl Countdown {
         }
         self.logged_best = facts.best.as_ref().map_or(0, |best| best.number());
         if self.logged != facts.stall {
-            facts.stall.iter().for_each(|stall| self.spare_a_jump_to(stall, ledger, now_us));
             self.logged.clone_from(&facts.stall);
             self.count = facts.stall.clone().map(|stall| Count {
                 tip: ledger.view().map_or(0, |view| view.tip.height.max(stall.height)),
@@ -132,19 +135,6 @@ impl Countdown {
     pub fn end_if_outdated(&mut self, best: u64, out: &mut Outbox) {
         if best > self.logged_best {
             self.end(out);
-        }
-    }
-
-    /// A leader is back from an outage that this node is still in. It sees no blocks, so the grace
-    /// that it may have to carry on goes by the clock.
-    fn spare_a_jump_to(&mut self, stall: &Stall, ledger: &LedgerView, now_us: u64) {
-        let known = ledger.tip().max(self.logged.as_ref().map_or(0, |it| it.height));
-        if let Some(block_us) = ledger.block_us()
-            && known + LEASE_BLOCKS < stall.height
-            && !mutant("spare-only-a-seen-jump")
-        {
-            let until_us = now_us + block_us.saturating_mul(LEASE_BLOCKS).max(RECONNECT_US);
-            self.spared_until_us = self.spared_until_us.max(until_us);
         }
     }
 
@@ -211,15 +201,30 @@ impl Countdown {
     /// In every role, and before [`Self::advance`].
     pub fn watch_for_outage(&mut self, ledger: &LedgerView, out: &Outbox) {
         let (outage, tip) = (&mut self.outage, ledger.tip());
-        let was_leased = std::mem::replace(&mut outage.was_leased, ledger.is_leased(out));
+        let is_leased = ledger.gets_through(out);
+        let was_leased = std::mem::replace(&mut outage.is_leased, is_leased);
+        self.has_had_lease |= was_leased;
         let last_tip = std::mem::replace(&mut outage.last_tip, tip);
         // A process that started during the outage has no earlier tip, and may have a count.
         let has_waited =
             *outage.watched_since_us.get_or_insert(out.now_us()) + STALL_US < out.now_us();
-        let is_news = last_tip > 0 || (has_waited && self.count.is_some());
-        if is_news && !was_leased && last_tip + LEASE_BLOCKS < tip {
+        let has_waited = has_waited && self.count.is_some();
+        let has_jumped = (last_tip > 0 || has_waited) && last_tip + LEASE_BLOCKS < tip;
+        let is_back = is_leased
+            && (outage.leased_tip.is_some() || has_waited)
+            && !mutant("spare-only-a-jump");
+        if is_leased {
+            let new = tip.saturating_sub(outage.leased_tip.replace(tip).unwrap_or(0));
+            outage.new_leased_blocks = if was_leased { new } else { new.min(1) };
+        } else {
+            outage.new_leased_blocks = 0;
+        }
+        if !was_leased && (has_jumped || is_back) {
+            // The lease may come a moment after the jump, which is no second outage.
+            if has_jumped || outage.spared_to_height <= tip {
+                outage.spared_until_us = out.now_us() + RECONNECT_US;
+            }
             outage.spared_to_height = tip + LEASE_BLOCKS;
-            outage.spared_until_us = out.now_us() + RECONNECT_US;
         }
     }
 
@@ -229,7 +234,6 @@ impl Countdown {
         let has_new_block = last_tip != ledger.tip();
         self.spared_blocks -= u64::from(has_new_block && work.is_loaded).min(self.spared_blocks);
         let most_blocks = if self.has_had_lease { u64::MAX } else { 1 };
-        self.has_had_lease |= ledger.is_leased(out);
         if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {
             self.end(out);
         }
@@ -256,7 +260,11 @@ impl Countdown {
         if is_postponed {
             *overdue_blocks = 0;
         } else if is_overdue && work.is_loaded {
-            *overdue_blocks = (*overdue_blocks + *blocks - before).min(most_spared_blocks(ledger));
+            let mut spent = *blocks - before;
+            if !mutant("outages-use-the-allowance") {
+                spent = spent.min(self.outage.new_leased_blocks);
+            }
+            *overdue_blocks = (*overdue_blocks + spent).min(most_spared_blocks(ledger));
         }
         let (blocks, overdue_blocks) = (*blocks, *overdue_blocks);
         out.wake_by(now_us + STALL_US);

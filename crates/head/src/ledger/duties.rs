@@ -4,12 +4,16 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Certificate, DepositId, HeadView, decode, encode};
+use headwater_format::{
+    Certificate, Changing, DepositId, HeadView, PublicKey, SecretKey, decode, encode,
+};
 use headwater_guard::{Guard, Knowledge};
+use headwater_mutants::mutant;
 use headwater_step::LogPosition;
 use headwater_store::{Record, Summary};
 
 use super::view::LedgerView;
+use crate::config::NodeKeys;
 use crate::interface::Effect;
 use crate::notice::CloseReason;
 use crate::outbox::Outbox;
@@ -28,6 +32,10 @@ pub(crate) struct Duties {
     reason: Option<CloseReason>,
     has_logged_alarm: bool,
     has_reserve: bool,
+    /// The edition of an announced manifest for whose fee it has no reserve.
+    too_dear: Option<u32>,
+    /// That of the member's seat, while the guard still pays from the one before.
+    next_fuel_key: Option<SecretKey>,
     approvable: Vec<DepositId>,
 }
 
@@ -41,6 +49,8 @@ impl Duties {
             reason,
             has_logged_alarm: false,
             has_reserve: false,
+            too_dear: None,
+            next_fuel_key: None,
             approvable: Vec::new(),
         }
     }
@@ -52,11 +62,42 @@ impl Duties {
     pub fn on_view(&mut self, view: &HeadView, entries: u64) {
         self.approvable = self.guard.approvable(view, entries);
         self.has_reserve = self.guard.has_reserve(view);
+        self.too_dear = self.guard.too_dear(view).filter(|_| !mutant("sign-at-any-fee"));
     }
 
-    /// Without the fuel to see a dispute through, a member must sign nothing.
-    pub fn has_reserve(&self) -> bool {
-        self.has_reserve
+    /// Without the fuel to see a dispute through, a member must sign no header of that edition.
+    pub fn has_reserve(&self, edition: u32) -> bool {
+        self.has_reserve && self.too_dear != Some(edition)
+    }
+
+    pub fn fuel_key(&self) -> PublicKey {
+        self.guard.fuel_key()
+    }
+
+    pub fn reseat(&mut self, keys: NodeKeys) {
+        self.guard.add_key(keys.head);
+        self.guard.await_joiners(false);
+        self.next_fuel_key = Some(keys.fuel).filter(|it| it.public() != self.fuel_key());
+    }
+
+    /// Until the turn is final a dispute may cost the old fee, for which only the old key is known to
+    /// have a reserve. But that key may be going because it was stolen, so it is kept only while it can pay.
+    pub fn change_fuel_key_if_due(&mut self, best: &Certificate, ledger: &LedgerView) -> bool {
+        let Some(next) = &self.next_fuel_key else { return false };
+        let header = &best.header;
+        let is_turning =
+            header.turns_to().is_some() || header.changing() == Some(Changing::Retiring);
+        let can_pay = ledger.view().is_none_or(|view| match view.shows_close() {
+            true => self.guard.exit_fuel(view, Some(best)).is_enough(),
+            false => self.has_reserve(header.edition_after()),
+        });
+        let can_pay = can_pay || mutant("keep-a-drained-fuel-key");
+        if is_turning && can_pay && !mutant("drop-the-old-fuel-key") {
+            return false;
+        }
+        self.guard.set_fuel_key(next.clone());
+        self.next_fuel_key = None;
+        true
     }
 
     pub fn needs_fuel(&self, view: &HeadView) -> bool {

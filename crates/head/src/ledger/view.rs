@@ -6,12 +6,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Certificate, EventKind, HeadEvent, HeadView, Header, ViewQuery, pace_ms};
+use headwater_format::{
+    Certificate, EventKind, HeadEvent, HeadId, HeadView, Header, PublicKey, ViewQuery, pace_ms,
+};
 use headwater_lookout::{LEASE_BLOCKS, Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
-use super::LedgerClock;
-use crate::config::Identity;
+use super::clock::{LedgerClock, Reckonings};
 use crate::outbox::Outbox;
 use crate::timing::SETTLE_PATIENCE_US;
 
@@ -20,7 +21,7 @@ pub(crate) struct LedgerView {
     /// A lone node holds only what its watchtower could enforce, so its own offers may fail.
     leans_on_tower: bool,
     view: Option<HeadView>,
-    clock: Option<LedgerClock>,
+    clock: Reckonings,
     final_height: u64,
     /// Each with the time it became known.
     events: VecDeque<(HeadEvent, u64)>,
@@ -42,10 +43,10 @@ impl LedgerView {
         }
     }
 
-    pub fn query(&self, identity: &Identity) -> ViewQuery {
+    pub fn query(&self, head: HeadId, fuel: PublicKey) -> ViewQuery {
         ViewQuery {
-            head: identity.head,
-            fuel: identity.manifest.members[identity.me].keys.fuel,
+            head,
+            fuel,
             events_after: self.final_height,
             known_final: self.lookout.known_final(),
         }
@@ -57,7 +58,7 @@ impl LedgerView {
             (sighting.sent, sighting.offer_answered) = (out.now(), Some(out.now()));
         }
         self.lookout.take(&sighting).ok()?;
-        self.clock = LedgerClock::of(&sighting, out.now()).or(self.clock);
+        self.clock.on_sighting(&sighting, out.now());
         let (mut view, now_us) = (sighting.view, out.now_us());
         let events = std::mem::take(&mut view.events);
         if view.events_after <= self.final_height {
@@ -88,7 +89,7 @@ impl LedgerView {
 
     /// None until the ledger has said its time.
     pub fn clock(&self) -> Option<LedgerClock> {
-        self.clock
+        self.clock.latest()
     }
 
     pub fn tip(&self) -> u64 {
@@ -123,6 +124,22 @@ impl LedgerView {
 
     pub fn is_leased(&self, out: &Outbox) -> bool {
         self.lease(out).is_ok()
+    }
+
+    /// Whether it has a lease with no watchtower's help, which could not send its close.
+    pub fn gets_through(&self, out: &Outbox) -> bool {
+        self.lookout.lease(out.now()).is_ok()
+    }
+
+    /// The view, if it is known to be recent and no final event is missing. Offers may still fail.
+    pub fn fresh_view(&self, out: &Outbox) -> Option<&HeadView> {
+        let is_recent = matches!(self.lookout.lease(out.now()), Ok(()) | Err(Lapse::NoOffers));
+        self.view().filter(|view| is_recent && view.last_final.height <= self.final_height)
+    }
+
+    /// The final ones that the best certificate lacks.
+    pub fn events(&self) -> impl Iterator<Item = &HeadEvent> {
+        self.events.iter().map(|(event, _)| event)
     }
 
     pub fn is_finality_broken(&self) -> bool {

@@ -74,6 +74,8 @@ impl Follower {
             && !mutant("leave-the-end-to-the-leader");
         // Its limit on history's age may be its own.
         let is_needed = keeper.life.is_closing() || has_ended || keeper.wants_sync();
+        // A group that has left may have no leader, and still has lists of withdrawals to pay.
+        let is_needed = is_needed || keeper.life.has_left();
         if is_needed && !mutant("only-the-leader-guards") {
             keeper.guard();
         }
@@ -266,8 +268,7 @@ impl Keeper {
         let is_near = self.executor.stuck_at_us().is_some_and(|at_us| self.out.now_us() < at_us);
         let best =
             facts.best.as_ref().filter(|_| !is_near || facts.closing || self.life.is_closing());
-        if let Some(best) = best.filter(|it| it.number() > self.votes.certificates().best_number())
-        {
+        if let Some(best) = best.filter(|it| self.votes.certificates().is_above_best(it)) {
             self.learn(best.clone());
         }
     }

@@ -87,6 +87,8 @@ pub struct Outlook<'a> {
     pub linked_peers: u16,
     /// Since this process started, by itself or through its mates.
     pub has_heard_peers: bool,
+    /// The edition whose members it takes for the peers.
+    pub seating: u32,
     /// Every peer has shown this leader all that it had at this time.
     pub all_heard_us: Option<u64>,
     /// Its group's, with those that peers have handed back.
@@ -153,7 +155,8 @@ impl Member {
         self.change_role(Role::Voter(Box::new(voter)), facts);
         let keeper = &mut self.keeper;
         keeper.proposes_end = facts.ending;
-        keeper.amending.has_news = true;
+        keeper.amending.read(facts);
+        keeper.on_fresh_view(true);
         keeper.votes.on_leading(facts);
         keeper.reads.trust_group();
         self.incarnation_in(number)
@@ -283,6 +286,7 @@ impl Member {
             is_closing: life.is_closing(),
             close_reason: self.keeper.duties.own_reason(),
             has_heard_peers: life.has_heard_peers() && !life.is_fenced(),
+            seating: self.keeper.identity.manifest.edition(),
             all_heard_us: self.keeper.links.all_heard_us(),
             linked_peers: self.keeper.links.linked(),
             retired: self.keeper.retirements.own(),

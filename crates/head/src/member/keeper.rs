@@ -59,6 +59,8 @@ pub(super) struct Keeper {
     pub amending: Amending,
     /// That of the round after the best certificate.
     pub edition: u32,
+    /// The round that this process has signed last.
+    pub last_signed: Option<u64>,
     pub chores_due_us: u64,
 }
 
@@ -106,6 +108,7 @@ impl Keeper {
             proposes_end: summary.ending,
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
             edition: 0,
+            last_signed: None,
             chores_due_us: 0,
             life,
             identity,
@@ -195,7 +198,8 @@ impl Keeper {
 
     pub fn follow_ledger(&mut self) {
         self.drop_taken_events();
-        self.out.push(Effect::Follow(self.ledger.query(&self.identity)));
+        self.out
+            .push(Effect::Follow(self.ledger.query(self.identity.head, self.duties.fuel_key())));
     }
 
     pub fn has_heard_everyone(&self) -> bool {

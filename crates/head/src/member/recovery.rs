@@ -78,6 +78,7 @@ impl Member {
     fn on_data_lost(&mut self) {
         if self.role.voter().is_some() && !self.keeper.is_newcomer() {
             self.keeper.votes.on_data_lost(&mut self.keeper.out);
+            self.keeper.amending.on_data_lost(&mut self.keeper.out);
         }
     }
 

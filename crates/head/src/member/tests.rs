@@ -273,7 +273,8 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let mut member = Member::follower(config, Summary::default(), at(0));
     member.begin_term(1, &Summary::default());
     let ledger = Ledger::new(testkit::LEDGER_ID, Default::default()).unwrap();
-    let mut view = ledger.view(&member.keeper.ledger.query(&member.keeper.identity));
+    let mut view =
+        ledger.view(&member.keeper.ledger.query(head.id, member.keeper.duties.fuel_key()));
     let certificate = head.sign(Header::first(&head.manifest), Vec::new());
     let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
     view.head = Some(HeadOnLedger {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use headwater_api::Approval;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Changing};
-use headwater_guard::Guard;
+use headwater_mutants::mutant;
 
 use super::keeper::Keeper;
 use super::voter::Voter;
@@ -26,6 +26,18 @@ use crate::stall::OwedProposals;
 impl Member {
     /// With no amendment, this costs a poll a few comparisons.
     pub(super) fn follow_amendments(&mut self) {
+        self.follow_manifest();
+        self.keeper.follow_fuel_key();
+        let Keeper { amending, executor, intake, ledger, life, out, .. } = &mut self.keeper;
+        if let Some(header) = executor.header().filter(|it| amending.is_leaving(it))
+            && let Some(view) = ledger.fresh_view(out)
+            && life.may_vote()
+        {
+            amending.prepare_to_leave(header, view, intake.open_transfers());
+        }
+    }
+
+    fn follow_manifest(&mut self) {
         let keeper = &mut self.keeper;
         let edition = keeper.votes.certificates().best().map_or(0, |it| it.header.edition_after());
         let best = keeper.votes.certificates().best().filter(|_| !keeper.life.is_settled());
@@ -42,6 +54,9 @@ impl Member {
             keeper.amending.log(&mut keeper.out);
         }
         keeper.duties.guard_mut().expect(keeper.amending.coming().cloned());
+        if !keeper.amending.is_approved() {
+            keeper.duties.guard_mut().take_back();
+        }
         keeper.edition = edition;
         if known.edition() == 0 {
             return;
@@ -73,21 +88,20 @@ impl Member {
             let message = Message::Certificates(vec![best]);
             keeper.links.broadcast(message, &mut keeper.out);
         }
+        let has_heard_all = keeper.life.has_heard_peers() && keeper.has_seen_turn_coming();
+        keeper.life.set_heard_peers(has_heard_all);
+        keeper.duties.reseat(keys.clone());
         let identity = Arc::new(keeper.identity.under(edition, keys.head.clone()));
         let (manifest, incarnation) = (identity.manifest.clone(), identity.incarnation);
         keeper.out.push(Effect::Reseated { manifest, head_key: Box::new(keys.head), incarnation });
         self.start_afresh();
         let keeper = &mut self.keeper;
-        let mut guard = Guard::new((*identity.known.get()).clone(), keys.fuel, None)
-            .having_owed_a_header(keeper.votes.least_to_publish().is_some());
-        keeper.amending.keys().iter().for_each(|keys| guard.add_key(keys.head.clone()));
-        *keeper.duties.guard_mut() = guard;
         if let Role::Voter(voter) = &mut self.role {
             **voter = Voter::new(&identity, voter.term.take());
         }
         keeper.out.outdate_places();
         keeper.serving.joiners = Default::default();
-        keeper.links.reseat(identity.clone());
+        keeper.links.reseat(identity.clone(), has_heard_all);
         keeper.votes.reseat(identity.clone());
         keeper.reads.reseat(identity.clone());
         keeper.retirements.reseat(identity.clone());
@@ -112,7 +126,7 @@ impl Member {
     }
 
     fn take_approval(&mut self, approval: Option<Box<Approval>>) -> Result<(), String> {
-        let Keeper { amending, executor, ledger, life, .. } = &mut self.keeper;
+        let Keeper { amending, executor, intake, ledger, life, out, .. } = &mut self.keeper;
         self.role.voter().ok_or("the group has no leader")?;
         let header = executor.header().ok_or("the member is starting: try again shortly")?;
         let Some(approval) = approval else { return amending.take_back(header) };
@@ -122,6 +136,11 @@ impl Member {
         executor
             .state()
             .map_or(Ok(()), |state| amending.check_joiners(&approval.manifest, state))?;
+        amending.check_departure(
+            &approval,
+            ledger.fresh_view(out),
+            intake.promised().has_pending(),
+        )?;
         amending.approve(*approval, header)?;
         ledger.view().into_iter().for_each(|view| amending.on_view(view));
         Ok(())
@@ -129,6 +148,36 @@ impl Member {
 }
 
 impl Keeper {
+    /// Whether the peers that it has heard were still the members then. If not, it has lost data, and
+    /// later members may have saved anything. It cannot wait for those in any case, as a joiner that
+    /// vanishes would then block every close.
+    fn has_seen_turn_coming(&self) -> bool {
+        let (known, seat) = (self.identity.known.get(), self.identity.manifest.edition());
+        let next_seat = (seat..=known.edition()).find(|&it| known.seating(it) > seat);
+        let last = self.votes.certificates().best().filter(|it| it.header.turns_to().is_some());
+        let has_seen = next_seat.is_some_and(|it| self.amending.began_before(it))
+            || last.is_some_and(|last| self.last_signed == Some(last.number()));
+        (has_seen || mutant("hear-former-members")) && !mutant("hear-anew-at-each-turn")
+    }
+
+    fn follow_fuel_key(&mut self) {
+        let best = self.votes.certificates().best();
+        if best.is_some_and(|best| self.duties.change_fuel_key_if_due(best, &self.ledger)) {
+            self.follow_ledger();
+        }
+    }
+
+    /// For what may be concluded only from a view that is known to be recent. A follower misses the
+    /// events that its leader's rounds have taken in, and so could not tell when a deposit has ended.
+    pub(super) fn on_fresh_view(&mut self, is_voter: bool) {
+        let Some(view) = self.ledger.fresh_view(&self.out) else { return };
+        self.amending.on_fresh_view(view);
+        if is_voter {
+            let best = self.votes.certificates().best().map(|best| &best.header);
+            self.amending.watch_deposits(best, view, self.ledger.events());
+        }
+    }
+
     /// Whether it has the manifest of its best certificate, and of the round after that.
     pub(super) fn knows_its_manifest(&self) -> bool {
         self.edition == 0 || self.edition <= self.identity.known.get().edition()

@@ -88,12 +88,9 @@ impl OwnWord {
         Self { time_ms: facts.word_ms, ..Self::default() }
     }
 
-    /// The time for a seal. None if only the ledger can say whether this word binds.
-    pub fn clock_ms(&self, clock: Option<LedgerClock>, out: &Outbox) -> Option<u64> {
-        match clock {
-            Some(clock) => Some(self.binding_ms(clock, out).max(clock.least_ms(out.now()))),
-            None => Some(self.time_ms).filter(|it| *it <= out.now().wall_ms),
-        }
+    /// The time for a seal.
+    pub fn clock_ms(&self, clock: LedgerClock, out: &Outbox) -> u64 {
+        self.binding_ms(clock, out).max(clock.least_ms(out.now()))
     }
 
     /// Only an earlier release, going by a wrong clock, can have logged a time that is yet to come.

@@ -33,9 +33,17 @@ pub(crate) fn greet(
     messages.extend(handed_back.into_iter().chain(sealed_by(me)));
     let signatures = votes.signing().own_signatures();
     messages.extend(signatures.map(|(header, signature)| Message::Signature { header, signature }));
-    messages.push(Message::Synced { in_bulk });
-    links.greet(peer, messages, out);
+    links.greet(peer, messages, in_bulk, out);
+    end_greeting(peer, votes, links, out);
     lanes.stream_again(peer, links, out);
+}
+
+/// `Synced` tells a peer that it has seen this member's best, and so lets it close. After a restore,
+/// only the watchtower may have that.
+pub(crate) fn end_greeting(peer: usize, votes: &Votes, links: &mut Links, out: &mut Outbox) {
+    if !votes.tower().is_unheard() || mutant("vouch-before-the-watchtower") {
+        links.say_synced(peer, out);
+    }
 }
 
 /// If they are heavy together, they travel as bulk data, and votes overtake them.

@@ -18,7 +18,7 @@ pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;
 pub use filling::Held;
-pub(crate) use greeting::{greet, parcel_messages};
+pub(crate) use greeting::{end_greeting, greet, parcel_messages};
 pub use guests::call_link;
 pub use guests::called_on;
 pub(crate) use mending::Mending;

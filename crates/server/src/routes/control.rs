@@ -1,7 +1,10 @@
 //! Ending or amending the head, and running a group.
 
 use axum::{Json, extract::State, routing::post};
-use headwater_api::{Accepted, Approval, Confirmation, ErrorCode, Postponement, Retirement};
+use headwater_api::{
+    Accepted, Approval, CloseOrder, Confirmation, ErrorCode, Postponement, Retirement,
+};
+use headwater_format::HeadId;
 use headwater_head::{Reply, Request};
 
 use crate::app::{App, Routes, Shared};
@@ -25,14 +28,17 @@ pub fn routes() -> Routes {
 }
 
 async fn close(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
-    require_confirmation(&app, &body)?;
+    let CloseOrder { confirm, least_snapshot } = body.json()?;
+    require_confirmation(&app, confirm)?;
+    let request = least_snapshot
+        .map_or(Request::Close, |least_snapshot| Request::CloseFrom { least_snapshot });
     let window = app.backend.manifest().terms.window_blocks;
     let message = format!("the head is closing; all are paid after the window of {window} blocks");
-    order(&app, Request::Close, message).await
+    order(&app, request, message).await
 }
 
 async fn end(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
-    require_confirmation(&app, &body)?;
+    require_confirmation(&app, body.json::<Confirmation>()?.confirm)?;
     let message = "this member proposes to end the head; it ends once every member does";
     order(&app, Request::End, message.into()).await
 }
@@ -77,8 +83,8 @@ async fn retire(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     order(&app, Request::Retire { node }, message.into()).await
 }
 
-fn require_confirmation(app: &App, body: &Body) -> Result<()> {
-    if body.json::<Confirmation>()?.confirm == Some(app.head) {
+fn require_confirmation(app: &App, confirm: Option<HeadId>) -> Result<()> {
+    if confirm == Some(app.head) {
         return Ok(());
     }
     let message = "this ends the head for every member and cannot be undone: \

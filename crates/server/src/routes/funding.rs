@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{DepositProgress, DepositStage, ErrorCode, WithdrawalProgress};
-use headwater_format::{DepositId, EntryId};
+use headwater_format::{DepositId, EntryId, Header};
 use headwater_ledger_net::{DepositState, LedgerError};
 use tokio::time::timeout;
 
@@ -33,7 +33,7 @@ async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<D
     }
     let (stage, is_final) = match found.state {
         DepositState::Absorbed { number }
-            if found.is_final && number < app.latest_certificate().await?.header.deposits.count =>
+            if found.is_final && number < saved_header(&app).await?.deposits.count =>
         {
             (DepositStage::Credited, true)
         }
@@ -65,12 +65,23 @@ async fn withdrawal(
     {
         return progress(true, is_final);
     }
-    if number < app.latest_certificate().await?.header.withdrawals.count {
+    // Only a denial needs the peers.
+    if number < saved_header(&app).await?.withdrawals.count
+        || number < app.latest_certificate().await?.header.withdrawals.count
+    {
         return progress(false, false);
     }
     let message =
         format!("no saved snapshot has withdrawal {number}: take it from the payments feed");
     Err(Problem::new(ErrorCode::NotSaved, message))
+}
+
+/// The last that this member knows to be saved. It asks its peers only if it lacks that certificate.
+async fn saved_header(app: &App) -> Result<Header> {
+    Ok(match app.find_certificate(app.saved()).await? {
+        Some(certificate) => certificate.header,
+        None => app.latest_certificate().await?.header,
+    })
 }
 
 /// Makes a call to the ledger once the caller's turn has come.

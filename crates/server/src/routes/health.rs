@@ -18,8 +18,10 @@ async fn healthy(State(app): Shared) -> Result<Json<Value>> {
 }
 
 async fn ready(State(app): Shared) -> Result<Json<Value>> {
-    if app.status().await?.condition != Condition::Saving {
-        let message = "the head is not saving transfers: `headwater status` says why";
+    let status = app.status().await?;
+    let is_refusing = status.amendment.as_ref().is_some_and(|it| it.refuses_transfers);
+    if status.condition != Condition::Saving || is_refusing {
+        let message = "this member is not saving transfers: `headwater status` says why";
         return Err(Problem::new(ErrorCode::NotReady, message));
     }
     Ok(Json(json!({ "ok": true })))

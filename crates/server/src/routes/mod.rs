@@ -87,8 +87,8 @@ async fn refuse_while_exposed(
     next: Next,
 ) -> problem::Result<Response> {
     let require_safe = || {
-        let message = "this member is joining or replacing its key, and vouches for no snapshot until \
-                       the amendment is done: ask another member";
+        let message = "this member is joining, leaving or replacing its key. Others could sign \
+                       without it, so it vouches for no snapshot: ask another member";
         if *app.backend.is_exposed.borrow() {
             Err(Problem::new(ErrorCode::NotReady, message))
         } else {

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::{Answer, Body, EntryId, Output, Transfer, TransferId, encode};
+use headwater_format::{
+    Account, Address, Answer, Body, EntryId, Link, Output, Transfer, TransferId, encode,
+};
 use headwater_head::{Event, Sender, Ticket};
-use headwater_ledger::testkit::address;
+use headwater_ledger::testkit::{address, key};
 
-use super::world::{BLOCK_US, World};
+use super::world::{BLOCK_US, Firm, World};
 use crate::Verdict;
 
 pub const COIN: u64 = 1_000_003;
@@ -14,7 +16,8 @@ const RESEND_US: u64 = 5 * BLOCK_US;
 
 struct Open {
     transfer: Transfer,
-    payee: usize,
+    /// None if the coin leaves the head.
+    payee: Option<usize>,
     due_us: u64,
 }
 
@@ -32,6 +35,12 @@ pub struct Clients {
     pub answered_for: BTreeMap<usize, u64>,
     /// The firms that have refused a transfer, or kept one waiting.
     pub unhelpful: Vec<usize>,
+    /// What has been withdrawn in a list.
+    pub listed: u64,
+}
+
+pub fn list_payee() -> Address {
+    address(&key("list payee", 0))
 }
 
 fn submit(transfer: &Transfer, firm: usize, sent: &mut Vec<TransferId>, world: &mut World) {
@@ -52,8 +61,22 @@ impl Clients {
             let output = Output::new(COIN, address(&world.firms[payee].keys.funds));
             let transfer =
                 Body::new(vec![coin], vec![output]).sign([&world.firms[payer].keys.funds]);
-            self.open.insert(transfer.id(), Open { transfer, payee, due_us: 0 });
+            self.open.insert(transfer.id(), Open { transfer, payee: Some(payee), due_us: 0 });
         }
+    }
+
+    /// Withdraws a coin as a list, to [`list_payee`]. Call it once, as it makes a book's first link.
+    pub fn begin_list(&mut self, world: &mut World) {
+        let Some((coin, payer)) = self.coins.pop() else { return };
+        let Firm { keys, manifest, .. } = &world.firms[payer];
+        let (from, to) = (address(&keys.funds), list_payee());
+        let outputs =
+            [1, COIN - 1].map(|it| Output { to_main_ledger: true, ..Output::new(it, to) });
+        let (link, last) = (Link::new(from, from, Vec::new()), Account::initial(&from).last);
+        let body = link.into_body(manifest.head_id(), last, vec![coin], outputs.into());
+        let transfer = body.sign([&keys.funds]);
+        self.open.insert(transfer.id(), Open { transfer, payee: None, due_us: 0 });
+        self.listed = COIN;
     }
 
     pub fn pay_at(&mut self, firm: usize, world: &mut World) {
@@ -75,7 +98,7 @@ impl Clients {
                     );
                     let highest = self.answered_for.entry(firm).or_default();
                     *highest = snapshot.max(*highest);
-                    if let Some(Open { transfer, payee, .. }) = self.open.remove(&id) {
+                    if let Some(Open { transfer, payee: Some(payee), .. }) = self.open.remove(&id) {
                         self.coins.push((EntryId::of_output(id, 0), payee));
                         self.last_paid = Some(transfer).filter(|_| payee == super::JOINER);
                     }

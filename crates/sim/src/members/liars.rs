@@ -1,6 +1,7 @@
 //! All firms but one collude, with every key that they have or could have stolen.
 
 use headwater_format::{Certificate, HeaderVersion, Operation, SecretKey};
+use headwater_guard::dearer;
 use headwater_head::{Event, Message};
 use headwater_ledger::testkit::{self, TestHead};
 
@@ -15,7 +16,7 @@ pub struct Liars {
 impl Liars {
     /// A rival with a far higher number, if they have every head key of that edition. They get a
     /// replaced key only once it `is_retired`.
-    fn forge(&self, edition: usize, is_retired: bool, world: &World) -> Option<Certificate> {
+    pub fn forge(&self, edition: usize, is_retired: bool, world: &World) -> Option<Certificate> {
         let funds = world.firms[self.honest].keys.funds.public();
         let key =
             |it: &TestHead| Some(it.members[it.manifest.member_funded_by(&funds)?].head.public());
@@ -48,7 +49,8 @@ impl Liars {
         let stale = world.dice.pick(world.certificates.values()).map(|it| (**it).clone());
         let honest = world.firms[self.honest].keys.funds.public();
         let keys: Vec<SecretKey> = world.firms.iter().map(|it| it.keys.funds.clone()).collect();
-        let (head, fee) = (self.editions[0].id, self.editions[1].manifest.terms.dispute_fee);
+        let [old, new] = &self.editions;
+        let (head, fee) = (old.id, dearer(&old.manifest, &new.manifest).terms.dispute_fee);
         for certificate in
             self.forge(0, is_retired, world).into_iter().chain(stale).map(Some).chain([None])
         {

@@ -5,27 +5,33 @@
 
 mod clients;
 mod liars;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
 use headwater_format::{
-    Amounts, Asset, Changing, Deposit, Entry, EntryId, Header, Operation, SecretKey, Terms,
+    Amounts, Asset, Changing, Deposit, DepositId, Entry, EntryId, Header, Operation, SecretKey,
+    Terms,
 };
 use headwater_guard::fuel_plan;
 use headwater_head::{Approval, Event, Halt, Notice, Reply, Request};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead, TestMember, address};
-use headwater_ledger::{Config, Erased, Ledger, Rollback};
+use headwater_ledger::{Config, DepositState, Erased, Ledger, Rollback};
 
-use self::clients::{COIN, Clients};
+use self::clients::{COIN, Clients, list_payee};
 use self::liars::Liars;
 use self::world::{BLOCK_US, Firm, World};
 use crate::dice::Dice;
 use crate::findings::Fingerprint;
 use crate::{Outcome, Paths, Verdict};
 
+const LEAVER: usize = 0;
 const STAYER: usize = 2;
 const JOINER: usize = 3;
 const COINS: usize = 12;
+/// More than a leaver allows itself at first.
+const LARGE_DEPOSIT: u64 = 100 * COIN;
 const TICK_US: u64 = 5_000;
 /// For any one thing that a story waits for.
 const PATIENCE_BLOCKS: u64 = 100 + MIN_WINDOW_BLOCKS;
@@ -33,7 +39,8 @@ const PATIENCE_BLOCKS: u64 = 100 + MIN_WINDOW_BLOCKS;
 const RETIRED: usize = 5;
 
 pub fn simulate_members(seed: u64) -> Outcome {
-    let mut story = Story::new(Dice::new(seed));
+    let mut dice = Dice::new(seed);
+    let mut story = Story::new(Plan::draw(&mut dice), dice);
     let (verdict, mut fingerprint) = (story.live(), Fingerprint::default());
     fingerprint.mix((story.world.ledger.tip().hash, &story.clients.saved_in));
     Outcome { verdict, paths: story.paths, fingerprint: fingerprint.value() }
@@ -55,6 +62,32 @@ fn fuel(ledger: &mut Ledger, key: &SecretKey, terms: &Terms) {
     ledger.faucet(&entries.collect::<Vec<_>>()).expect("the grants are small");
 }
 
+/// What the amendment changes.
+#[derive(Clone, Copy)]
+struct Plan {
+    new_head_key: bool,
+    /// Only together with a new head key.
+    new_fuel_key: bool,
+    joins: bool,
+    leaves: bool,
+    dispute_fee: u64,
+    stall_limit_blocks: u64,
+}
+
+impl Plan {
+    fn draw(dice: &mut Dice) -> Self {
+        let (changes, fee) = (dice.within(1..=7), testkit::terms().dispute_fee);
+        Self {
+            new_head_key: changes & 1 > 0,
+            new_fuel_key: dice.percent(50),
+            joins: changes & 2 > 0,
+            leaves: changes & 4 > 0,
+            dispute_fee: dice.one_of(&[fee, fee, 20 * fee, fee / 20]),
+            stall_limit_blocks: 10_000,
+        }
+    }
+}
+
 struct Story {
     world: World,
     clients: Clients,
@@ -64,32 +97,39 @@ struct Story {
     is_approving: bool,
     has_had_faults: bool,
     has_lost_data: bool,
+    /// What a leaver's approval allows it to keep.
+    most_owned: u64,
+    /// One that pays the first firm.
+    large_deposit: Option<DepositId>,
+    /// Nobody starts these firms again.
+    away: Vec<usize>,
 }
 
 impl Story {
-    fn new(mut dice: Dice) -> Self {
+    fn new(plan: Plan, mut dice: Dice) -> Self {
         let mut ledger = testkit::ledger(Config { block_ms: BLOCK_US / 1000, ..Config::default() });
         let checkpoint_transfers = dice.one_of(&[1, 1_500, 100_000]);
-        let terms = Terms { stall_limit_blocks: 10_000, checkpoint_transfers, ..testkit::terms() };
+        let Plan { stall_limit_blocks, .. } = plan;
+        let terms = Terms { stall_limit_blocks, checkpoint_transfers, ..testkit::terms() };
         let old = TestHead::new(LEDGER_ID, 0, 3, terms);
         let (mut members, joiner) = (old.members.clone(), TestMember::new(JOINER, 0));
-        let changes = dice.within(1..=7);
-        let next_keys = (changes & 1 > 0).then(|| {
+        let next_keys = plan.new_head_key.then(|| {
             let fresh = TestMember { funds: members[1].funds.clone(), ..TestMember::new(1, 1) };
-            let fuel = if dice.percent(50) { &fresh.fuel } else { &members[1].fuel }.clone();
+            let fuel = if plan.new_fuel_key { &fresh.fuel } else { &members[1].fuel }.clone();
             members[1] = TestMember { fuel, ..fresh };
             members[1].clone()
         });
-        members.extend((changes & 2 > 0).then(|| joiner.clone()));
-        members.drain(..usize::from(changes & 4 > 0));
+        members.extend(plan.joins.then(|| joiner.clone()));
+        members.drain(..usize::from(plan.leaves));
         let mut next = old.manifest_with(&members);
-        next.terms.dispute_fee *= dice.one_of(&[1, 1, 20]);
+        next.terms.dispute_fee = plan.dispute_fee;
 
         let mut firms: Vec<_> =
             old.members.iter().map(|it| Firm::new(it.clone(), &old.manifest, dice.any())).collect();
-        firms.extend((changes & 2 > 0).then(|| Firm::new(joiner, &next, dice.any())));
+        firms.extend(plan.joins.then(|| Firm::new(joiner, &next, dice.any())));
         firms[1].next_keys = next_keys;
-        old.members.iter().for_each(|it| fuel(&mut ledger, &it.fuel, &terms));
+        // A new fuel key gets only the new fee's, as an approval by release 0.8.0 asked for no more.
+        firms.iter().for_each(|it| fuel(&mut ledger, &it.keys.fuel, &terms));
         let is_stayer = |it: &TestMember| it.funds.public() == old.members[STAYER].funds.public();
         for it in members.iter().chain(&old.members).filter(|it| !is_stayer(it)) {
             fuel(&mut ledger, &it.fuel, &next.terms);
@@ -108,12 +148,21 @@ impl Story {
             is_approving,
             has_had_faults,
             has_lost_data,
+            most_owned: COIN * COINS as u64,
+            large_deposit: None,
+            away: Vec::new(),
         }
     }
 
     fn live(&mut self) -> Verdict {
         self.open()?;
+        self.is_paying = true;
+        if self.leaves() && self.world.dice.percent(40) {
+            self.approve_with_a_deposit_under_way()?;
+        }
+        self.is_approving = true;
         let dice = &mut self.world.dice;
+        let list_step = dice.index(2 * RETIRED);
         let betrayal = dice.percent(50).then(|| dice.one_of(&[0, 1, 2, 3, 4, 4, 4, RETIRED]));
         let fault_percent = dice.one_of(&[0, 30, 60]);
         if dice.percent(fault_percent) {
@@ -123,6 +172,9 @@ impl Story {
             self.run_until("the next step", |it| it.step() >= step)?;
             if step == 0 {
                 self.await_fuel()?;
+            }
+            if step == list_step {
+                self.clients.begin_list(&mut self.world);
             }
             let longest_us = if matches!(step, 1 | 3) || (step == 4 && self.liars.honest == JOINER)
             {
@@ -154,9 +206,55 @@ impl Story {
         self.clients.coins = owners.enumerate().map(coin).collect();
         self.world.ledger.offer(transfer).expect("the deposit is sound");
         self.run_until("the deposit", |it| it.newest().is_some_and(|it| it.held() > 0))?;
-        self.run_us(BLOCK_US)?;
-        (self.is_paying, self.is_approving) = (true, true);
+        self.run_us(BLOCK_US)
+    }
+
+    fn leaves(&self) -> bool {
+        let funds = self.world.firms[LEAVER].keys.funds.public();
+        self.liars.editions[1].manifest.member_funded_by(&funds).is_none()
+    }
+
+    fn deposit_for(&mut self, firm: usize, amount: u64, blocks: u64) -> DepositId {
+        let World { ledger, firms, .. } = &mut self.world;
+        let (payer, deadline) = (testkit::key("depositor", 1), ledger.tip().height + blocks);
+        let entries = vec![Entry::new(amount, address(&firms[firm].keys.funds))];
+        let (head, refund) = (self.liars.editions[0].id, address(&payer));
+        let deposit = Operation::Deposit(Deposit { head, entries, refund, deadline });
+        let transfer = testkit::funded(ledger, &payer, 1, deposit);
+        let id = transfer.id();
+        ledger.offer(transfer).expect("the deposit is sound");
+        id
+    }
+
+    /// The leaver must hold all up, whatever hides the deposit, until its operator allows that much.
+    fn approve_with_a_deposit_under_way(&mut self) -> Verdict {
+        self.paths.reach("a leaver's deposit was under way");
+        self.large_deposit = Some(self.deposit_for(LEAVER, LARGE_DEPOSIT, 1000));
+        self.run_us(2 * BLOCK_US)?;
+        self.approve(LEAVER);
+        (self.is_approving, self.has_had_faults) = (true, true);
+        for _ in 0..3 {
+            self.run_us(BLOCK_US)?;
+            match self.world.dice.percent(70) {
+                true => self.roll_back(),
+                false => self.world.lose_power(LEAVER),
+            }
+        }
+        self.run_us(2 * FINALITY_BLOCKS * BLOCK_US)?;
+        require!(P1, self.step() == 0, "a firm agreed to leave with its deposit under way");
+        self.most_owned += LARGE_DEPOSIT;
         Ok(())
+    }
+
+    fn approve(&mut self, firm: usize) {
+        let request = Request::Approve(Some(Box::new(self.approval())));
+        self.world.tell(firm, Event::Request { ticket: u64::MAX, request });
+    }
+
+    fn approval(&self) -> Approval {
+        let manifest = self.liars.editions[1].manifest.clone();
+        let most_owned = Amounts::from_iter([(Asset::COIN, self.most_owned)]);
+        Approval { manifest, most_owned, despite: Vec::new() }
     }
 
     /// The firm that stays gets its fuel for a higher fee late, and must hold all up until then.
@@ -186,13 +284,12 @@ impl Story {
         }
         let firm = world.dice.index(world.firms.len());
         if is_approving && firm != JOINER && world.dice.percent(10) {
-            let manifest = self.liars.editions[1].manifest.clone();
-            let most_owned = Amounts::from_iter([(Asset::COIN, COIN * COINS as u64)]);
-            let request = Request::Approve(Some(Box::new(Approval { manifest, most_owned })));
-            world.tell(firm, Event::Request { ticket: u64::MAX, request });
+            self.approve(firm);
         }
+        let world = &mut self.world;
         if world.firms[firm].process.is_none()
             && world.sole_guard.is_none()
+            && !self.away.contains(&firm)
             && world.dice.percent(5)
         {
             world.start(firm);
@@ -393,11 +490,22 @@ impl Story {
             }
         }
 
-        self.world.tell(STAYER, Event::Request { ticket: u64::MAX, request: Request::Close });
+        self.world.tell(
+            STAYER,
+            Event::Request { ticket: u64::MAX, request: Request::CloseFrom { least_snapshot: 0 } },
+        );
+        self.run_until("the list's payout", |it| {
+            it.world.ledger.balance(&list_payee()) == it.clients.listed
+        })?;
+        self.paths.reach_if(self.clients.listed > 0, "a list was paid");
         self.run_until("each firm's money", |it| {
+            let deposit = it.large_deposit.and_then(|id| it.world.ledger.deposit(&id));
+            let is_credited =
+                deposit.is_some_and(|it| matches!(it.state, DepositState::Absorbed { .. }));
             it.world.firms.iter().enumerate().all(|(number, firm)| {
                 let coins = it.clients.coins.iter().filter(|coin| coin.1 == number).count() as u64;
-                it.world.ledger.balance(&address(&firm.keys.funds)) == coins * COIN
+                let deposited = if is_credited && number == LEAVER { LARGE_DEPOSIT } else { 0 };
+                it.world.ledger.balance(&address(&firm.keys.funds)) == coins * COIN + deposited
             })
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use headwater_format::{Answer, Certificate, Manifest, Rank, Transfer, ViewQuery};
+use headwater_format::{Answer, Certificate, Manifest, Operation, Rank, Transfer, ViewQuery};
 use headwater_head::{
     Config, Effect, Event, FIRST_JOINER, Incarnation, Job, LinkId, Member, NodeKeys, Notice, Now,
     Reply, Ticket, Tuning,
@@ -68,6 +68,10 @@ pub struct World {
     pub notices: Vec<(usize, Notice)>,
     /// Only this firm's guard reaches the ledger.
     pub sole_guard: Option<usize>,
+    /// The ledger gets no `Payout` from these firms.
+    pub pays_no_lists: BTreeSet<usize>,
+    /// These firms have said that they may show clients no snapshot.
+    pub exposed: BTreeSet<usize>,
     /// It has run rounds before the turn.
     pub has_joiner_followed: bool,
     agenda: Agenda<(usize, u64, Task)>,
@@ -99,6 +103,8 @@ impl World {
             replies,
             notices,
             sole_guard,
+            pays_no_lists: BTreeSet::new(),
+            exposed: BTreeSet::new(),
             has_joiner_followed: false,
             agenda,
             offers,
@@ -159,6 +165,7 @@ impl World {
 
     pub fn lose_power(&mut self, firm: usize) {
         self.cut_links(firm);
+        self.exposed.remove(&firm);
         self.firms[firm].process = None;
         self.firms[firm].disk.crash();
     }
@@ -335,8 +342,14 @@ impl World {
             }
             Effect::Reply { ticket, reply } => _ = self.replies.insert(ticket, reply),
             Effect::Offer(transfer) if self.sole_guard.is_none_or(|it| it == firm) => {
-                self.offers.push(transfer)
+                let is_list =
+                    matches!(transfer.body.operation.as_deref(), Some(Operation::Payout { .. }));
+                if !(is_list && self.pays_no_lists.contains(&firm)) {
+                    self.offers.push(transfer);
+                }
             }
+            Effect::Exposed(true) => _ = self.exposed.insert(firm),
+            Effect::Exposed(false) => _ = self.exposed.remove(&firm),
             Effect::Follow(query) => process.query = Some(query),
             Effect::Notice(notice) => {
                 if std::env::var_os("HEADWATER_SIM_TRACE").is_some() {

@@ -17,6 +17,8 @@ fn members_and_keys_change_with_faults_and_betrayals_at_every_step() {
     for path in [
         "a disk was lost, or put back from a copy",
         "a forgery won, before a joiner had answered for anything",
+        "a leaver's deposit was under way",
+        "a list was paid",
         "a rollback erased the Amend",
         "betrayed: a member that joins",
         "betrayed: a member that leaves",

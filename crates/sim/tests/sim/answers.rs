@@ -260,11 +260,14 @@ fn a_stall_is_counted_from_a_save_whose_last_hold_outlived_its_sender() -> Verdi
     let mut setup = Setup::default();
     (setup.terms, setup.ledger.block_ms) = (Terms { stall_limit_blocks: 30, ..setup.terms }, 100);
     let mut world = World::funded(setup, 1)?;
-    // With no lease, member 1 signs and does not hold.
+    // Member 1 seals under its lease. Once that has ended, it signs and does not hold.
     let (no_ledger, cut) = (Fault::LedgerCut { node: 1 }, Fault::Cut { from: 1, to: 0 });
     world.inject(no_ledger)?;
-    world.run_blocks(10)?;
-    assert_eq!(world.pay(0, 2)?, None);
+    world.inject(Fault::Cut { from: 2, to: 1 })?;
+    assert_eq!(world.pay(0, 10)?, None);
+    world.heal(Fault::Cut { from: 2, to: 1 })?;
+    world.run_blocks(2)?;
+    assert!(world.heads[0].model.highest_certified() > world.saved());
     world.inject(cut)?;
     world.heal(no_ledger)?;
     world.run_blocks(2)?;

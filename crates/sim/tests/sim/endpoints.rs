@@ -24,13 +24,13 @@ fn close_long_ago(world: &mut World) -> Verdict {
     Ok(())
 }
 
-/// The round is certified, and lacks only node 0's hold.
 fn pay_in_vain(world: &mut World) -> Verdict {
     let (saved, payment) = (world.saved(), world.payment());
     world.send_transfer(0, &payment);
     world.run_blocks(3)?;
-    assert!(world.heads[0].model.highest_certified() > saved);
     assert_eq!(world.saved(), saved);
+    // Nothing but the lease stands in the way.
+    assert!(world.status_of(0)?.obstacle.is_some_and(|it| it.contains("main ledger")));
     Ok(())
 }
 
@@ -38,9 +38,17 @@ fn pay_in_vain(world: &mut World) -> Verdict {
 fn a_member_that_is_cut_off_from_the_ledger_holds_nothing() {
     assert_script_catches("no-lease", || {
         let mut world = against_a_liar()?;
+        // It seals under its lease, and the round is certified once that has ended.
+        let (saved, payment) = (world.saved(), world.payment());
+        world.inject(Fault::Pause { node: 1 })?;
+        world.send_transfer(0, &payment);
         world.inject(Fault::LedgerCut { node: 0 })?;
         close_long_ago(&mut world)?;
-        pay_in_vain(&mut world)
+        world.heal(Fault::Pause { node: 1 })?;
+        world.wait_for("the certificate", |it| it.heads[0].model.highest_certified() > saved)?;
+        pay_in_vain(&mut world)?;
+        assert_eq!(world.saved(), saved);
+        Ok(())
     });
 }
 

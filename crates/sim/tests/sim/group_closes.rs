@@ -523,7 +523,7 @@ fn if_both_have_restarted_an_order_at_either_closes_on_all_that_was_saved() -> V
         world.pay(nodes[1], 1)?;
         stays_open(&mut world)?;
         assert_eq!(world.status_of(nodes[ordered])?.close_held_by, Some(CloseHold::Unvouched));
-        world.reply_to(nodes[ordered], Request::Close)?;
+        world.reply_to(nodes[ordered], Request::CloseFrom { least_snapshot: world.saved() })?;
         world.await_payouts(0)?;
         assert_eq!(world.number_on_ledger(0), world.saved());
         world.finish()?;
@@ -583,20 +583,18 @@ fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
 }
 
 #[test]
-fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() {
-    assert_script_catches("spare-only-a-seen-jump", || {
-        for (block_ms, are_peers_back) in OUTAGES {
-            let (mut world, [first, mates @ ..], peers) = in_a_long_outage(block_ms)?;
-            let leader = roles(&world).0;
-            world.heal(first)?;
-            world.run_blocks(1)?;
-            world.crash(leader, false);
-            world.run_blocks(2)?;
-            assert!(world.leader_of(GROUP).is_some(), "a mate leads by now");
-            mates.iter().try_for_each(|&cut| world.heal(cut))?;
-            world.start(leader)?;
-            closes_unless_they_return(world, are_peers_back.then_some(peers))?;
-        }
-        Ok(())
-    });
+fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() -> Verdict {
+    for (block_ms, are_peers_back) in OUTAGES {
+        let (mut world, [first, mates @ ..], peers) = in_a_long_outage(block_ms)?;
+        let leader = roles(&world).0;
+        world.heal(first)?;
+        world.run_blocks(1)?;
+        world.crash(leader, false);
+        world.run_blocks(2)?;
+        assert!(world.leader_of(GROUP).is_some(), "a mate leads by now");
+        mates.iter().try_for_each(|&cut| world.heal(cut))?;
+        world.start(leader)?;
+        closes_unless_they_return(world, are_peers_back.then_some(peers))?;
+    }
+    Ok(())
 }

@@ -82,7 +82,7 @@ fn its_watchtower_does_not_vouch_for_it_and_its_operator_can_still_close() -> Ve
         assert_eq!(world.pay(0, 2)?, Some(Answer::Refused(Refusal::CatchingUp)));
         assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
         if !is_tower_new {
-            world.ask(0, Request::Close);
+            world.ask(0, Request::CloseFrom { least_snapshot: world.saved() });
             assert!(!stays_open_for(&mut world, 6)?);
         }
     }

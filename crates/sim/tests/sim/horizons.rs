@@ -117,8 +117,8 @@ fn no_round_runs_on_a_seal_that_is_dated_ahead_and_its_sealer_is_named() {
 }
 
 #[test]
-fn a_member_that_lacks_the_ledgers_time_joins_a_round_and_begins_none() -> Verdict {
-    for (cut_off, does_run) in [(1..2, true), (0..2, false)] {
+fn a_member_that_lacks_the_ledgers_time_seals_nothing() -> Verdict {
+    for cut_off in [1..2, 0..2] {
         let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
         world.run_us(200_000_000)?;
         let (before_ms, signed) = (stamp_ms(&world), world.status_of(0)?.signed);
@@ -130,7 +130,7 @@ fn a_member_that_lacks_the_ledgers_time_joins_a_round_and_begins_none() -> Verdi
         let (saved, payment) = (world.saved(), world.payment());
         world.send_transfer(0, &payment);
         world.run_blocks(2)?;
-        assert_eq!(world.status_of(0)?.signed > signed, does_run);
+        assert_eq!(world.status_of(0)?.signed, signed);
         world.heal_all()?;
         world.wait_for("the payment", |world| world.saved() > saved)?;
         assert!(world.heads[0].model.snapshot(saved + 1)?.header.time_ms > before_ms + 190_000);

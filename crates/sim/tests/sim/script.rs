@@ -118,7 +118,7 @@ impl Script for World {
     }
 
     fn exit(&mut self, node: usize) -> Verdict {
-        self.ask(node, Request::Close);
+        self.ask(node, Request::CloseFrom { least_snapshot: 0 });
         self.await_payouts(0)?;
         self.finish()
     }

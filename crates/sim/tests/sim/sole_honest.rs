@@ -105,7 +105,7 @@ impl Plot {
     /// The world's own audit requires that the head ends on the chain that was saved, and no lower.
     fn end(mut self) -> Verdict {
         self.world.censor = |_| false;
-        self.world.ask(HONEST, Request::Close);
+        self.world.ask(HONEST, Request::CloseFrom { least_snapshot: 0 });
         let deadline = self.world.ledger.tip().height + 2 * self.world.setup.terms.window_blocks;
         while self.world.heads[0].books.settled.is_none() {
             assert!(self.world.ledger.tip().height < deadline, "the head has not settled");

@@ -54,8 +54,14 @@ impl Certificates {
     }
 
     pub fn count_as_own(&mut self, certificate: Option<Arc<Certificate>>) {
-        let known = self.own.take().into_iter().chain(certificate);
-        self.own = known.max_by_key(|certificate| certificate.number());
+        self.own = certificate.filter(|it| it.outranks(self.own.as_deref())).or(self.own.take());
+    }
+
+    pub fn is_above_best(&self, certificate: &Certificate) -> bool {
+        match mutant("best-by-number") {
+            true => self.best.as_ref().is_none_or(|best| best.number() < certificate.number()),
+            false => certificate.outranks(self.best.as_deref()),
+        }
     }
 
     pub fn best_number(&self) -> u64 {
@@ -121,13 +127,19 @@ impl Certificates {
     pub fn contradicts(&self, certificate: &Certificate) -> bool {
         let (number, unsaved) = (certificate.number(), self.unsaved.iter().map(|(it, ..)| it));
         let mut known = unsaved.chain(&self.best).chain(self.ahead.get(&number));
-        known.any(|it| it.number() == number && it.header != certificate.header)
+        // Former keys can sign under any number, so theirs says nothing against a later edition's.
+        known.any(|it| {
+            it.number() == number
+                && it.header != certificate.header
+                && !certificate.outranks(Some(it))
+        })
     }
 
-    pub fn is_known(&self, number: u64) -> bool {
+    pub fn is_known(&self, certificate: &Certificate) -> bool {
+        let number = certificate.number();
         // Damage may have taken the newest certificate, and left a checkpoint of its round.
-        (self.is_certified(number) && number <= self.best_number())
-            || self.ahead.contains_key(&number)
+        (self.is_certified(number) || self.ahead.contains_key(&number))
+            && !self.is_above_best(certificate)
     }
 
     pub(super) fn on_loaded(
@@ -152,6 +164,8 @@ impl Certificates {
         let is_best = self.raise_best(&certificate);
         if is_best {
             self.learned_at = out.append(Record::Best(certificate.clone()));
+        } else if certificate.number() >= self.best_number() {
+            return false;
         }
         self.ahead.insert(certificate.number(), certificate);
         if self.ahead.len() > MAX_LISTED_CERTIFICATES {
@@ -196,8 +210,10 @@ impl Certificates {
     }
 
     fn raise_best(&mut self, certificate: &Arc<Certificate>) -> bool {
-        let is_better = self.best.as_ref().is_none_or(|it| it.number() < certificate.number());
+        let is_better = self.is_above_best(certificate);
         if is_better {
+            // Any with a higher number is of former keys, and no rounds lead to it.
+            self.ahead.retain(|&number, _| number <= certificate.number());
             self.best = Some(certificate.clone());
         }
         is_better

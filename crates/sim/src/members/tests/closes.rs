@@ -1,0 +1,109 @@
+//! No close is on less than was saved, whoever the members once were.
+
+use std::sync::Arc;
+
+use headwater_head::{CloseHold, Failure};
+use headwater_store::{Record, StoreConfig};
+
+use super::*;
+
+#[test]
+fn founders_that_are_restored_from_before_a_join_close_only_on_an_order() {
+    needs("hear-former-members", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        let backups = FOUNDERS.map(|firm| (firm, story.world.firms[firm].disk.copy()));
+        story.reach_step(RETIRED)?;
+        let saved = story.pay()?;
+        story.vanish(JOINER);
+        // Just after a block, so that they meet each other before they see the ledger.
+        let tip = story.world.ledger.tip();
+        story.run_until("a block", |it| it.world.ledger.tip() != tip)?;
+        backups.into_iter().for_each(|(firm, backup)| story.restore(firm, backup));
+        story.is_paying = true;
+        story.run_blocks(3 * STALL_LIMIT_BLOCKS)?;
+        assert!(story.is_open());
+        assert_eq!(story.status(STAYER)?.close_held_by, Some(CloseHold::Unvouched));
+
+        let order = Request::CloseFrom { least_snapshot: saved };
+        let Reply::Failed(Failure::SnapshotTooOld { best, .. }) = story.ask(STAYER, order)? else {
+            panic!("it closes on less than it was told to");
+        };
+        story.world.sole_guard = Some(STAYER);
+        assert_eq!(
+            story.ask(STAYER, Request::CloseFrom { least_snapshot: best })?,
+            Reply::Accepted
+        );
+        story.settle().map(drop)
+    });
+}
+
+fn joiner_vanishes(founders_restart: bool) -> Verdict {
+    let mut story = opened(|plan| plan.joins = true)?;
+    let saved = story.pay()?;
+    story.reach_step(2)?;
+    story.run_blocks(6)?;
+    assert!(story.world.ledger.head(story.liars.editions[0].id).unwrap().announced().is_some());
+    story.vanish(JOINER);
+    if founders_restart {
+        FOUNDERS.into_iter().for_each(|firm| story.restart(firm));
+    }
+    story.reach_step(3)?;
+    story.run_blocks(3)?;
+    story.world.sole_guard = Some(STAYER);
+    story.clients.pay_at(STAYER, &mut story.world);
+    assert!(story.settle()? > saved);
+    Ok(())
+}
+
+#[test]
+fn a_joiner_that_vanishes_cannot_keep_the_head_open() {
+    needs("hear-anew-at-each-turn", || joiner_vanishes(false));
+}
+
+#[test]
+fn nor_if_all_others_have_restarted_since_the_announcement() {
+    needs("hear-anew-at-each-turn", || joiner_vanishes(true));
+}
+
+#[test]
+fn a_high_number_of_former_keys_on_a_new_disk_does_not_keep_a_member_from_contesting() {
+    needs("best-by-number", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        story.liars.honest = JOINER;
+        story.reach_step(RETIRED)?;
+        let saved = story.pay()?;
+        let forged = story.liars.forge(0, true, &story.world).expect("they have all its keys");
+        let (disk, head) = (FakeDisk::new(0), story.liars.editions[0].id);
+        let opened = headwater_store::open(Arc::new(disk.clone()), head, StoreConfig::default());
+        opened.unwrap().0.append(&[Record::Best(forged.into())]).unwrap();
+        story.restore(JOINER, disk);
+        story.run_blocks(2)?;
+        FOUNDERS.into_iter().for_each(|firm| story.vanish(firm));
+        story.liars.close(true, &mut story.world);
+        assert!(story.settle()? >= saved);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_firm_that_has_left_refuses_to_end_the_head() -> Verdict {
+    let mut story = opened(|plan| plan.leaves = true)?;
+    story.reach_step(RETIRED)?;
+    for order in [Request::Close, Request::CloseFrom { least_snapshot: 0 }, Request::End] {
+        assert_eq!(story.ask(LEAVER, order)?, Reply::Failed(Failure::HasLeft));
+    }
+    assert!(story.status(LEAVER)?.closed_by.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_leaver_still_closes_if_the_others_vanish_at_the_turn() -> Verdict {
+    let mut story = opened(|plan| (plan.leaves, plan.joins) = (true, true))?;
+    story.vanish(JOINER);
+    story.reach_step(3)?;
+    story.run_blocks(3)?;
+    [1, STAYER].into_iter().for_each(|firm| story.vanish(firm));
+    assert!(story.status(LEAVER)?.halted.is_some());
+    assert_eq!(story.ask(LEAVER, Request::Close)?, Reply::Accepted);
+    story.settle().map(drop)
+}

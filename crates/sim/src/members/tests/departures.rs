@@ -1,0 +1,157 @@
+//! A firm leaves nothing behind for those who stay to take, and no stranger can keep it from going.
+
+use headwater_format::Answer;
+use headwater_format::limits::SURELY_LISTED_DEPOSITS;
+use headwater_head::{Failure, LeaversRisk};
+
+use super::*;
+
+fn leaving() -> Verdict<Story> {
+    opened(|plan| plan.leaves = true)
+}
+
+impl Story {
+    fn approve_despite(&mut self, despite: &[LeaversRisk]) -> Verdict<Reply> {
+        let approval = Approval { despite: despite.to_vec(), ..self.approval() };
+        self.ask(LEAVER, Request::Approve(Some(Box::new(approval))))
+    }
+}
+
+fn is_refused_for(reply: Reply, word: &str) -> bool {
+    matches!(reply, Reply::Failed(Failure::Amendment(why)) if why.contains(word))
+}
+
+#[test]
+fn a_deposit_that_a_rollback_has_erased_is_awaited_across_a_restart_until_it_has_lapsed() {
+    needs("forget-hidden-deposits", || {
+        let mut story = leaving()?;
+        story.deposit_for(LEAVER, LARGE_DEPOSIT, 40);
+        story.run_blocks(2)?;
+        story.is_approving = true;
+        story.run_blocks(2)?;
+        story.world.ledger.roll_back(&Rollback::new(5, Erased::Drop)).unwrap();
+        story.run_blocks(1)?;
+        story.restart(LEAVER);
+        story.run_blocks(35)?;
+        assert_eq!(story.step(), 0);
+        assert!(story.obstacle(LEAVER)?.contains("deposit"));
+        story.reach_step(RETIRED)
+    });
+}
+
+#[test]
+fn a_leaver_that_cannot_see_all_deposits_goes_only_on_its_operators_word() {
+    needs("trust-a-cut-view", || {
+        let mut story = leaving()?;
+        for _ in 0..3 * SURELY_LISTED_DEPOSITS {
+            story.deposit_for(STAYER, COIN, 1000);
+        }
+        story.run_blocks(4)?;
+        assert!(is_refused_for(story.approve_despite(&[])?, "--despite-unseen-deposits"));
+        assert_eq!(story.approve_despite(&[LeaversRisk::UnseenDeposits])?, Reply::Accepted);
+        story.reach_step(1)
+    });
+}
+
+#[test]
+fn a_strangers_deposits_that_lapse_or_are_dust_neither_hold_a_leaver_nor_close_the_head() {
+    needs("await-any-deposit", || {
+        let mut story = leaving()?;
+        story.approve(LEAVER);
+        for block in 0..3 * STALL_LIMIT_BLOCKS {
+            story.deposit_for(LEAVER, LARGE_DEPOSIT, 2 + block % 8);
+            story.deposit_for(LEAVER, 1, 1000);
+            story.is_approving = block >= 2 * STALL_LIMIT_BLOCKS;
+            story.run_blocks(1)?;
+        }
+        assert!(story.is_open() && story.step() > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lasting_deposit_to_a_leaver_is_proposed_and_so_is_no_stall() -> Verdict {
+    let mut story = leaving()?;
+    story.approve(LEAVER);
+    story.deposit_for(LEAVER, LARGE_DEPOSIT, 1000);
+    story.run_blocks(2)?;
+    story.is_approving = true;
+    story.run_blocks(3 * STALL_LIMIT_BLOCKS)?;
+    assert!(story.is_open() && story.step() == 0);
+    assert!(story.obstacle(LEAVER)?.contains("still owns"));
+    Ok(())
+}
+
+#[test]
+fn a_leaver_waits_for_its_list_and_can_close_meanwhile() {
+    needs("leave-before-the-payout", || {
+        let mut story = leaving()?;
+        story.world.pays_no_lists.extend(FOUNDERS);
+        story.clients.begin_list(&mut story.world);
+        story.run_until("the list", |it| it.clients.are_done())?;
+        story.is_approving = true;
+        story.run_blocks(25)?;
+        assert_eq!(story.step(), 0);
+        [1, STAYER].into_iter().for_each(|firm| story.vanish(firm));
+        story.world.pays_no_lists.clear();
+        assert_eq!(story.ask(LEAVER, Request::Close)?, Reply::Accepted);
+        story.settle()?;
+        assert_eq!(story.world.ledger.balance(&list_payee()), COIN);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_firm_that_has_left_pays_a_list_that_those_who_stay_do_not() {
+    needs("only-members-pay-lists", || {
+        let mut story = leaving()?;
+        story.world.pays_no_lists.extend(FOUNDERS);
+        story.reach_step(2)?;
+        story.clients.begin_list(&mut story.world);
+        story.reach_step(RETIRED)?;
+        story.restart(LEAVER);
+        story.world.pays_no_lists.remove(&LEAVER);
+        story.run_blocks(5)?;
+        assert_eq!(story.world.ledger.balance(&list_payee()), COIN);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pending_transfer_has_a_leavers_approval_refused_unless_that_names_it() -> Verdict {
+    let mut story = leaving()?;
+    story.vanish(STAYER);
+    story.clients.pay_at(LEAVER, &mut story.world);
+    story.run_blocks(4)?;
+    assert!(is_refused_for(story.approve_despite(&[])?, "--despite-pending"));
+    assert_eq!(story.approve_despite(&[LeaversRisk::Pending])?, Reply::Accepted);
+    Ok(())
+}
+
+#[test]
+fn a_leaver_takes_no_transfer_from_its_approval_on_and_says_so() -> Verdict {
+    let mut story = leaving()?;
+    story.approve_despite(&[])?;
+    assert!(story.status(LEAVER)?.amendment.unwrap().refuses_transfers);
+    story.clients.pay_at(LEAVER, &mut story.world);
+    story.world.run_us(BLOCK_US);
+    let refused = Answer::Refused(headwater_format::Refusal::Amending);
+    assert_eq!(story.world.answers, [(LEAVER, 0, refused)]);
+    Ok(())
+}
+
+#[test]
+fn a_leaver_vouches_for_no_snapshot_from_the_agreement_on() {
+    needs("leavers-vouch", || {
+        let mut story = leaving()?;
+        for step in [2, RETIRED] {
+            story.reach_step(step)?;
+            assert_eq!(Vec::from_iter(&story.world.exposed), [&LEAVER]);
+        }
+        // Also once the ledger shows it a header from after the amendment.
+        story.deposit_for(STAYER, COIN, 100);
+        story.run_blocks(5)?;
+        assert!(story.world.exposed.contains(&LEAVER));
+        Ok(())
+    });
+}

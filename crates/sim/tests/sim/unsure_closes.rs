@@ -1,0 +1,117 @@
+//! A member starts no close while its watchtower may know more, or while the ledger is all that is
+//! missing. Neither holds back an order that names its snapshot.
+
+use headwater_format::Phase;
+use headwater_head::{CloseHold, Failure, Reply, Request};
+use headwater_sim::{Fault, Setup, Verdict, World};
+
+use crate::groups::{STALL_LIMIT_BLOCKS, impatient};
+use crate::mutants::assert_script_catches;
+use crate::script::Script;
+
+/// Both members are back on old disks, and only node 0's watchtower, which is down, has the rest.
+fn restored_without_the_watchtower() -> Verdict<World> {
+    let mut world = World::funded(Setup { members: 2, groups: 0, towers: 1, ..impatient() }, 1)?;
+    world.trade(2)?;
+    let backups = [0, 1].map(|node| (node, world.nodes[node].disk.copy()));
+    world.trade(2)?;
+    world.inject(Fault::TowerDown { node: 0 })?;
+    (0..2).for_each(|node| world.crash(node, false));
+    for (node, backup) in backups {
+        world.wipe(node)?;
+        world.crash(node, true);
+        world.nodes[node].disk = backup;
+    }
+    (0..2).try_for_each(|node| world.start(node))?;
+    world.run_blocks(3)?;
+    Ok(world)
+}
+
+fn waits_for_the_watchtower(node: usize) -> Verdict {
+    let mut world = restored_without_the_watchtower()?;
+    assert_eq!(world.status_of(node)?.close_held_by, Some(CloseHold::Unvouched));
+    world.heal(Fault::TowerDown { node: 0 })?;
+    world.run_blocks(3)?;
+    let status = world.status_of(node)?;
+    assert_eq!(status.close_held_by, None);
+    assert!(status.certified >= Some(world.saved()));
+    Ok(())
+}
+
+#[test]
+fn a_node_must_hear_its_watchtower() {
+    assert_script_catches("close-before-the-watchtower", || waits_for_the_watchtower(0));
+}
+
+#[test]
+fn until_then_it_vouches_for_no_peer() {
+    assert_script_catches("vouch-before-the-watchtower", || waits_for_the_watchtower(1));
+}
+
+#[test]
+fn with_its_peers_and_watchtower_gone_it_closes_on_an_order_that_names_its_snapshot() {
+    assert_script_catches("obey-any-close", || {
+        let mut world = World::funded(Setup { groups: 0, towers: 1, ..impatient() }, 1)?;
+        world.trade(3)?;
+        [1, 2].into_iter().for_each(|peer| world.vanish(peer));
+        world.inject(Fault::TowerDown { node: 0 })?;
+        world.restart(0)?;
+        world.run_blocks(2)?;
+        let (best, least) = (world.saved(), world.saved() + 1);
+        for (order, reply) in [
+            (Request::Close, Reply::Failed(Failure::Unvouched { best })),
+            (
+                Request::CloseFrom { least_snapshot: least },
+                Reply::Failed(Failure::SnapshotTooOld { best, least }),
+            ),
+            (Request::CloseFrom { least_snapshot: best }, Reply::Accepted),
+        ] {
+            assert_eq!(world.phase(0), Some(Phase::Open));
+            assert_eq!(world.reply_to(0, order)?, Some(reply));
+            world.run_blocks(2)?;
+        }
+        world.await_payouts(0)?;
+        world.finish()
+    });
+}
+
+/// All see the ledger's blocks, and none gets an offer through, while a transfer waits at node 0.
+fn outage_of_offers(world: &mut World, blocks: u64) -> Verdict {
+    world.takes_no_offers = true;
+    world.run_blocks(8)?;
+    world.pay(0, 1)?;
+    world.run_blocks(blocks)?;
+    assert_eq!(world.status_of(0)?.close_held_by, Some(CloseHold::NoLedger));
+    world.takes_no_offers = false;
+    Ok(())
+}
+
+#[test]
+fn an_outage_of_the_ledgers_offers_closes_no_healthy_head() {
+    for rule in ["close-with-no-lease", "spare-only-a-jump", "outages-use-the-allowance"] {
+        assert_script_catches(rule, || {
+            let mut world = World::funded(Setup { groups: 0, ..impatient() }, 1)?;
+            outage_of_offers(&mut world, 6 * STALL_LIMIT_BLOCKS)?;
+            world.run_blocks(4 * STALL_LIMIT_BLOCKS)?;
+            assert_eq!(world.phase(0), Some(Phase::Open));
+            world.trade(3)
+        });
+    }
+}
+
+#[test]
+fn outages_that_keep_coming_do_not_keep_a_head_open_whose_peer_has_vanished() -> Verdict {
+    let mut world = World::funded(Setup { groups: 0, ..impatient() }, 1)?;
+    [1, 2].into_iter().for_each(|peer| world.vanish(peer));
+    outage_of_offers(&mut world, 2 * STALL_LIMIT_BLOCKS)?;
+    for _ in 0..10 {
+        for (takes_no_offers, blocks) in [(true, 8), (false, 3)] {
+            world.takes_no_offers = takes_no_offers;
+            world.run_blocks(blocks)?;
+        }
+        if world.phase(0) != Some(Phase::Open) {
+            return Ok(());
+        }
+    }
+    panic!("it never closed");
+}

@@ -1,0 +1,13 @@
+# A backup brought back an approval that was taken back
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** An operator took an approval back, and its node was later restored. The amendment came about.
+
+**Cause.** The log was believed, though a restored one lacks what came after.
+
+**Fix.** A node that sees a loss of data drops its approval, and logs that before it fetches a round. It keeps the manifest for its guard. The status shows an open seal that still proposes.
+
+**Cost.** An operator approves again after a restore.
+
+**Tests.** `members::tests::approvals`, with the mutant `trust-a-restored-approval`.

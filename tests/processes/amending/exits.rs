@@ -1,0 +1,139 @@
+//! A firm that has joined, or one that is leaving, can get all its money out.
+
+use headwater_files::{ExitKit, KIT_FILE};
+use headwater_format::PublicKey;
+
+use super::*;
+
+struct Joiner {
+    folder: PathBuf,
+    funds: PublicKey,
+    process: Process,
+    client: Client,
+    /// The command that approves its joining.
+    approve: String,
+    _ports: Plan,
+}
+
+/// Its node runs, with the fuel for the head's present fee.
+async fn joiner(net: &Net, other_changes: &str) -> Joiner {
+    let ports = Plan::new(spec(2)).unwrap();
+    let [address, api] = [0, 1].map(|it| ports.member(member(it)).peer_address());
+    let folder = net.root().join("joiner");
+    std::fs::create_dir(&folder).unwrap();
+    run(&folder, "keygen funds.key");
+    let funds = read_key(&folder.join("funds.key")).unwrap().public();
+    let changes = format!("--card {} {other_changes}", card(&folder, "", &address).display());
+    let approve = propose(net, "next.json", &changes);
+    let listed = format!("[peers]\n{funds} = \"{address}\"");
+    (0..2).for_each(|index| edit_settings(net, index, |it| it.replace("[peers]", &listed)));
+    let (process, client) = start_joiner(net, &folder, &api, &[0, 1]).await;
+    Joiner { folder, funds, process, client, approve, _ports: ports }
+}
+
+/// The founders' kit from before the join, with a number that they made up.
+fn forged(net: &Net, mut kit: ExitKit) -> ExitKit {
+    let header = &mut kit.certificate.header;
+    (header.number, header.ledger_height) = (1_000_000, 1 << 40);
+    let sign = |it| header.signed_by(&read_key(&net.folder(member(it)).join("head.key")).unwrap());
+    kit.certificate.signatures = [0, 1].map(sign).into();
+    kit
+}
+
+#[tokio::test]
+async fn a_joiner_exits_with_a_kit_from_before_it_joined_whatever_number_that_has() {
+    let net = Net::funded(spec(2)).await;
+    let old_kit = net.client(member(0)).unwrap().exit_kit().await.unwrap();
+    let Joiner { folder, funds, process, client, approve, _ports } = joiner(&net, "").await;
+    at(&net, 1, &approve).unwrap();
+    finish(&net, &approve, 0, 1).await;
+    let saved = net.pay(member(0), Output::new(500, Address::owner_only(funds))).await.unwrap();
+    net.members().for_each(|(_, process)| process.kill());
+    process.kill();
+
+    let path = folder.join("data").join(KIT_FILE);
+    forged(&net, old_kit).write(&path).unwrap();
+    let kit = ExitKit::read(&path).unwrap();
+    process.start().unwrap();
+    let best = wait_for(Some(&process), || async { Ok(client.exit_kit().await?) }).await.unwrap();
+    assert!(best.certificate.header.edition() == 1 && best.certificate.number() >= saved);
+    process.kill();
+
+    kit.write(&path).unwrap();
+    let exit = format!("exit data/{KIT_FILE} --key head.key --fuel-key fuel.key --yes");
+    assert_eq!(run(&folder, &format!("{exit} {}", ledger(&net)))["amount"], "500");
+}
+
+#[tokio::test]
+async fn nobody_approves_a_joiner_that_could_not_pay_for_a_dispute() {
+    let net = Net::funded(spec(2)).await;
+    let joiner = joiner(&net, "--term dispute-fee=1000000").await;
+    assert_refused(at(&net, 0, &joiner.approve), "the fuel key of member 2, which joins");
+    fuel_times(&net, &joiner.folder.join("fuel.key"), 100).await;
+    at(&net, 0, &joiner.approve).unwrap();
+}
+
+#[tokio::test]
+async fn a_new_fuel_key_needs_a_reserve_for_the_old_fee_too() {
+    let net = Net::funded(spec(2)).await;
+    let folder = net.folder(member(1));
+    let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
+    let approve =
+        propose(&net, "next.json", &format!("--card {} --term dispute-fee=50", card.display()));
+    let next_keys = "next_head_key = \"new-head.key\"\nnext_fuel_key = \"new-fuel.key\"\n";
+    edit_settings(&net, 1, |settings| format!("{next_keys}{settings}"));
+    let terms = headwater_files::read_manifest(&net.root().join("next.json")).unwrap().terms;
+    let address = Address::owner_only(read_key(&folder.join("new-fuel.key")).unwrap().public());
+    let entries = Vec::from_iter(fuel_plan(&terms).into_iter().map(|it| Entry::new(it, address)));
+    net.ledger_admin().unwrap().faucet(&entries).await.unwrap();
+    assert_refused(at(&net, 1, &approve), "the higher of the old and new dispute fees");
+    fuel(&net, &folder.join("new-fuel.key")).await;
+    at(&net, 1, &approve).unwrap();
+}
+
+#[tokio::test]
+async fn a_leaver_is_not_ready_from_its_approval_until_it_takes_that_back() {
+    let net = Net::funded(spec(3)).await;
+    let url = format!("{}/readyz", net.plan().member(member(2)).api_url());
+    let http = reqwest::Client::new();
+    let readiness = async || http.get(&url).send().await.unwrap().status().as_u16();
+    let approve = propose(&net, "next.json", "--leave 2");
+    at(&net, 2, &format!("{approve} --most-owned {DEPOSIT}")).unwrap();
+    assert_eq!(readiness().await, 503);
+    at(&net, 2, "amend take-back").unwrap();
+    let is_ready = || async {
+        anyhow::ensure!(readiness().await == 200, "it is not ready");
+        Ok(())
+    };
+    wait_for(None, is_ready).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_heard_its_peer_closes_only_on_a_named_snapshot() {
+    let net = Net::funded(spec(2)).await;
+    let saved = net.send(1, 0, 400).await;
+    net.members().for_each(|(_, process)| process.kill());
+    net.member(member(0)).start().unwrap();
+    let best = net.wait_for_status(member(0), |it| it.ledger.is_some()).await.certified.unwrap();
+    let refusal = at(&net, 0, "close --yes").unwrap_err();
+    assert!(refusal.contains(&format!("--least-snapshot {best}")) && refusal.contains("curl"));
+    assert_refused(at(&net, 0, "close --yes --least-snapshot 1000000"), "has only snapshot");
+    let paid = at(&net, 0, &format!("close --yes --wait --least-snapshot {saved}")).unwrap();
+    assert_eq!(paid["amount"], (DEPOSIT + 400).to_string());
+}
+
+#[tokio::test]
+async fn an_exit_waits_for_a_ledger_that_is_down_at_its_start() {
+    let net = Net::funded(spec(2)).await;
+    copy_kit(&net, 0).await;
+    net.members().for_each(|(_, process)| process.kill());
+    let (kit, folder) = (net.root().join("old-kit.json"), net.folder(member(0)));
+    let (kit, keys, ledger) = (kit.display(), folder.display(), ledger(&net));
+    let command =
+        format!("exit {kit} --key {keys}/head.key --fuel-key {keys}/fuel.key {ledger} --yes");
+    net.ledger().unwrap().kill();
+    let exit = background(&Vec::from_iter(command.split_whitespace()), &folder.join("exit.log"));
+    wait_for_log(&exit, "cannot reach the main ledger").await;
+    net.ledger().unwrap().start().unwrap();
+    wait_for_log(&exit, &format!("paid {DEPOSIT}")).await;
+}
