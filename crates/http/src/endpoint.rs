@@ -50,6 +50,8 @@ struct Kept {
     /// One of its connections has let a caller down, and no new one has been tried since.
     is_doubted: bool,
     next_reconnect: Instant,
+    /// A server that is silent on every connection gets one request more, and not twice as many.
+    may_repeat: bool,
 }
 
 impl Endpoint {
@@ -60,7 +62,7 @@ impl Endpoint {
     }
 
     fn at(site: Arc<Site>) -> Arc<Self> {
-        let kept = Kept { http: site.client(), is_doubted: false, next_reconnect: Instant::now() };
+        let kept = Kept { http: site.client(), is_doubted: false, next_reconnect: Instant::now(), may_repeat: false };
         Arc::new(Self { site, kept: Arc::new(kept.into()), new: None, is_light: false.into() })
     }
 
@@ -113,10 +115,11 @@ impl Endpoint {
         self.with(Some(self.site.client()))
     }
 
-    /// This try has done better than the kept connections, so its own take their place.
+    /// This try has done well. If its connection is new, that takes the place of the kept ones.
     pub fn keep(&self) {
+        let mut kept = self.kept();
+        kept.may_repeat = true;
         if let Some(new) = &self.new {
-            let mut kept = self.kept();
             (kept.http, kept.is_doubted) = (new.clone(), false);
         }
     }
@@ -153,7 +156,7 @@ impl Endpoint {
         loop {
             match timeout(patience, &mut first).await {
                 Ok(result) => return result,
-                Err(_) if on.is_light.load(Relaxed) => break,
+                Err(_) if on.is_light.load(Relaxed) && std::mem::take(&mut self.kept().may_repeat) => break,
                 Err(_) => patience = LATE_AFTER,
             }
         }
