@@ -62,7 +62,12 @@ impl Endpoint {
     }
 
     fn at(site: Arc<Site>) -> Arc<Self> {
-        let kept = Kept { http: site.client(), is_doubted: false, next_reconnect: Instant::now(), may_repeat: false };
+        let kept = Kept {
+            http: site.client(),
+            is_doubted: false,
+            next_reconnect: Instant::now(),
+            may_repeat: false,
+        };
         Arc::new(Self { site, kept: Arc::new(kept.into()), new: None, is_light: false.into() })
     }
 
@@ -156,7 +161,11 @@ impl Endpoint {
         loop {
             match timeout(patience, &mut first).await {
                 Ok(result) => return result,
-                Err(_) if on.is_light.load(Relaxed) && std::mem::take(&mut self.kept().may_repeat) => break,
+                Err(_)
+                    if on.is_light.load(Relaxed) && std::mem::take(&mut self.kept().may_repeat) =>
+                {
+                    break;
+                }
                 Err(_) => patience = LATE_AFTER,
             }
         }

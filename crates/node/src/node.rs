@@ -131,7 +131,7 @@ async fn start(
     let reloaded = ledger.clone();
     on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
     let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
-    let mut _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let mut _early_guard = early_guard::start(folder.clone(), membership.fuel_keys(), &ledger);
     let programs = headwater_release::Folder(config.data.clone());
     if let Some(program) = programs.successor(&release(), &fuel_key).await {
         return Ok(Either::Left(async { Ok(Some(program)) }));
@@ -146,7 +146,7 @@ async fn start(
         if let Some(warning) = crate::check_keys_unused(&ledger, &seat, [member]).await? {
             tracing::warn!("{warning}");
         }
-        _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+        _early_guard = early_guard::start(folder.clone(), membership.fuel_keys(), &ledger);
     }
     let bucket = Bucket::new(&config, &seat, member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;

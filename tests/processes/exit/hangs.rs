@@ -96,3 +96,32 @@ async fn a_starting_node_contests_with_its_log_although_the_note_of_its_end_hang
     stage.devnet.member(HONEST).start()?;
     stage.see_dispute_through(saved).await
 }
+
+#[tokio::test]
+async fn a_start_that_hangs_contests_with_the_next_fuel_key_if_the_old_one_is_empty() -> Result<()>
+{
+    let (stage, saved) = closed_while_a_file_hangs("exit-kit.json").await?;
+    let (net, ledger) = (&stage.devnet, stage.devnet.ledger_client());
+    let (folder, next) = (net.folder(HONEST), SecretKey::generate());
+    write_key(&folder.join("next-head.key"), &SecretKey::generate())?;
+    write_key(&folder.join("next-fuel.key"), &next)?;
+    let settings = std::fs::read_to_string(folder.join("node.toml"))?;
+    let next_keys = "next_head_key = \"next-head.key\"\nnext_fuel_key = \"next-fuel.key\"\n";
+    std::fs::write(folder.join("node.toml"), format!("{next_keys}{settings}"))?;
+
+    let entry = |amount| Entry::new(amount, Address::owner_only(next.public()));
+    let reserve = Vec::from_iter(fuel_plan(&net.plan().spec.terms).into_iter().map(entry));
+    net.ledger_admin()?.faucet(&reserve).await?;
+    let old = read_key(&folder.join("fuel.key"))?;
+    let empty = || async {
+        let entries = ledger.all_entries(&Address::owner_only(old.public()), Asset::COIN).await?;
+        let fee = entries.iter().map(|it| it.entry.amount).sum();
+        let body = Body::new(entries.iter().map(|it| it.id).collect(), Vec::new());
+        let _ = ledger.offer(&Body { fee, ..body }.sign([&old])).await;
+        ensure!(fee == 0, "the old key still has {fee}");
+        Ok(())
+    };
+    wait_for(None, empty).await?;
+    net.member(HONEST).start()?;
+    stage.see_dispute_through(saved).await
+}
