@@ -34,6 +34,9 @@ enum Action {
         /// A journal that this one follows, or the earlier head's archive. None of its ids is paid again. Give it once for each. After another head, new orders need a `created_at`.
         #[arg(long, value_name = "FOLDER")]
         after: Vec<PathBuf>,
+        /// All that this account got in the earlier head is credited, though no journal shows that. Give it once for each.
+        #[arg(long, value_name = "ACCOUNT", requires = "after")]
+        credited: Vec<String>,
     },
     /// Bring the accounts over from a head that has settled, with their balances, keys, addresses and ids.
     ///
@@ -57,14 +60,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));
     let named: BTreeMap<_, _> = named.collect();
     match args.action {
-        Action::Init { first, after } => {
+        Action::Init { first, after, credited } => {
             let past = match () {
                 _ if first => Past::Nowhere,
                 _ if after.is_empty() => Past::Unsaid,
                 _ => Past::In(after),
             };
             start_logging(out);
-            let outlook = super::block_on(setup.init(past))?;
+            let outlook = super::block_on(setup.init(past, &credited))?;
             out.result(
                 &json!({
                     "journal": journal, "accounts": accounts, "head_addresses": named,

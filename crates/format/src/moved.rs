@@ -3,7 +3,7 @@
 //! A head treats them as any others. Their account keys are hashes, for which nobody has a secret,
 //! so whatever happens there is the owner's doing.
 
-use crate::{Address, HeadTag, PublicKey, hash_of};
+use crate::{Address, HeadId, HeadTag, PublicKey, hash_of};
 
 impl Address {
     /// The owner's account from which balances are paid back.
@@ -21,6 +21,11 @@ impl Address {
         let mut key = hash_of("signpost", &self.account()).0;
         key[..from.len()].copy_from_slice(&from);
         Self::new(self.owner, Some(PublicKey(key)))
+    }
+
+    /// On the main ledger, the owner pays the result to say where this account moves from that head.
+    pub fn mark_of_move(self, from: HeadId) -> Self {
+        Self::new(self.owner, Some(PublicKey(hash_of("move mark", &(from, self.account())).0)))
     }
 
     pub fn is_signpost_of(&self, account: Self) -> bool {

@@ -3,7 +3,9 @@
 
 mod item;
 mod places;
+mod surplus;
 
+use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -46,6 +48,7 @@ pub struct Account {
     lists_formers: bool,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
+    tallies: tokio::sync::Mutex<HashMap<Address, surplus::Tally>>,
 }
 
 impl Account {
@@ -56,6 +59,7 @@ impl Account {
             former_since,
             lists_formers: !formers.is_empty(),
             second_opinions: (Instant::now(), 0).into(),
+            tallies: Default::default(),
         }
     }
 }
@@ -167,6 +171,7 @@ impl<'a> Feed<'a> {
             }
             let left = deadline.saturating_duration_since(Instant::now());
             if !page.payments.is_empty() || page.is_far_behind || left.is_zero() {
+                page.payments = self.split_sweeps(page.payments).await?;
                 let mut after = places.clone();
                 for item in &mut page.payments {
                     after.advance(sources, item.at.after());

@@ -1,5 +1,7 @@
 //! A new journal. Ids belong to a book, so one that starts a book must know what came before it.
 
+mod checks;
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -18,7 +20,6 @@ use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
-use crate::webhook::Delivered;
 use crate::{Journal, Node, Setup, Time, keys, learnt};
 
 /// Where the accounts' ids were used before.
@@ -105,14 +106,15 @@ impl Legacy {
 }
 
 impl Setup {
-    pub async fn init(&self, past: Past) -> Result<Outlook> {
+    pub async fn init(&self, past: Past, credited: &[String]) -> Result<Outlook> {
         Journal::check_is_free(&self.journal)?;
         let legacy = match past {
             Past::Unsaid => self.require_book().await.map(|()| Legacy::default())?,
             Past::Nowhere => Legacy::default(),
             Past::In(folders) => self.legacy_in(&folders, None).await?,
         };
-        self.require_all_posted(&legacy)?;
+        self.require_all_credited(&legacy, credited)?;
+        self.require_no_revived_key(&legacy).await?;
         self.make_journal(legacy)
     }
 
@@ -209,38 +211,6 @@ impl Setup {
             }
         }
         Ok(Legacy { journals, settled, archived, settled_ms })
-    }
-
-    /// A webhook posts only its own head's payments, so one that is left behind is never credited.
-    pub(crate) fn require_all_posted(&self, legacy: &Legacy) -> Result<()> {
-        let settled = match &legacy.journals[..] {
-            [] => legacy.archived.last().map(|it| it.settled.number),
-            _ => legacy.settled,
-        };
-        let Some((webhook, settled)) = self.remotes.webhook.as_ref().zip(settled) else {
-            return Ok(());
-        };
-        let read = |it: &OldJournal| Delivered::read(&it.folder, &mut Vec::new());
-        let (posted, had) =
-            (Vec::from_iter(legacy.journals.iter().map(read)), legacy.accounts(vec![]));
-        for (name, signer) in &self.signers {
-            let mut addresses = [&signer.address].into_iter().chain(&signer.formers);
-            let Some(&address) = addresses.find(|it| had.is_empty() || had.contains(it)) else {
-                continue;
-            };
-            for &part in webhook.parts() {
-                let place = posted.iter().filter_map(|it| it.place((address, part))).max();
-                let next = place.map_or(1, |it| it.snapshot);
-                ensure!(
-                    next > settled,
-                    "the webhook may not have posted what `accounts.{name}` got in the old head from \
-                     snapshot {next} on, and this head's never would: run the wallet there until it \
-                     has. If you cannot, credit that from a statement, and leave `[webhook]` out of \
-                     the file for this command"
-                );
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn make_journal(&self, legacy: Legacy) -> Result<Outlook> {

@@ -5,13 +5,45 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, HeadId};
+use headwater_format::{Address, Entry, HeadId};
 
 use crate::init::Legacy;
 use crate::{Journal, Outlook, Records, Setup, doubled, keys};
 
 const PAST_FILE: &str = "past";
 const LOADS_FILE: &str = "loads";
+const DEBTS_FILE: &str = "debts";
+
+/// What a move is to bring for one load. If its head ends first, the next move brings the rest.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Debt {
+    pub accounts: Vec<Address>,
+    pub old_head: HeadId,
+    /// Earlier heads whose unfinished moves this one takes up, each with an account.
+    pub inherited: Vec<(HeadId, Address)>,
+    pub balances: Vec<Entry>,
+    pub signposts: Vec<Address>,
+}
+
+impl Debt {
+    /// Those of the moves that made this journal.
+    pub fn all_in(journal: &Path) -> Result<Vec<Self>> {
+        Ok(doubled::read_if_there(&journal.join(DEBTS_FILE))?.unwrap_or_default())
+    }
+
+    pub fn note(&self, journal: &Path) -> Result<()> {
+        let mut debts = Self::all_in(journal)?;
+        if let Some(noted) = debts.iter().find(|it| it.accounts == self.accounts) {
+            ensure!(
+                noted.balances == self.balances,
+                "an earlier run began to move other balances: give the --after that it had"
+            );
+            return Ok(());
+        }
+        debts.push(self.clone());
+        doubled::write(&journal.join(DEBTS_FILE), &debts)
+    }
+}
 
 /// What a journal was made from.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,8 +77,10 @@ impl Setup {
         &self,
         (old_head, records): (HeadId, &Records),
         folders: &[PathBuf],
+        credited: &[String],
     ) -> Result<Outlook> {
         let legacy = self.legacy_in(folders, Some((old_head, records))).await?;
+        self.require_all_credited(&legacy, credited)?;
         let exists = Journal::check_exists(&self.journal).is_ok();
         if exists {
             let (name, new) = (self.journal.display(), self.origin(&legacy));
@@ -73,7 +107,6 @@ impl Setup {
                  then send again what is not final"
             );
         }
-        self.require_all_posted(&legacy)?;
         if exists {
             Journal::unmake(&self.journal)?;
         }

@@ -15,6 +15,7 @@ use tracing::error;
 use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
+use crate::readers::Readers;
 use crate::routes::router;
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
@@ -34,6 +35,7 @@ pub struct Service {
     damage: Vec<String>,
     delivered: Delivered,
     sub_accounts: SubAccounts,
+    readers: Readers,
 }
 
 impl Service {
@@ -83,6 +85,7 @@ impl Service {
         server.reload_tokens_from(&path)?;
         Ok(Self {
             path,
+            readers: Readers::new(&folder),
             folder,
             accounts,
             named_payees,
@@ -113,6 +116,7 @@ impl Service {
                 damage,
                 delivered,
                 sub_accounts,
+                readers: self.readers,
                 term: 0.into(),
                 balances: Default::default(),
             });

@@ -24,6 +24,7 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
+    pub readers: crate::readers::Readers,
     pub sub_accounts: SubAccounts,
     /// Rises past the partner's at each take-over. Of two that pay, the one with the lower gives way.
     pub term: AtomicU64,

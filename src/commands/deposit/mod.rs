@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, Asset, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
+    Address, Asset, DepositId, Entry, HeadAddress, HeadId, HeadView, Manifest, PublicKey,
+    SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
@@ -23,6 +24,8 @@ use crate::output::Output;
 use purse::{
     Own, Purse, VALID_BLOCKS, check_same_order, describe, has_expired, lost_to_like_deposit,
 };
+
+pub use purse::bid;
 
 const DEADLINE_BLOCKS: u32 = 60;
 /// For a failure that shows nothing of earlier runs.
@@ -191,7 +194,7 @@ impl Order {
 }
 
 /// Holds the calls before a deposit is followed to `--timeout`. With none to spare, they get a try.
-async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -> Result<T> {
     let answer = timeout_at(deadline.max(Instant::now() + LEAST_PATIENCE), calls).await;
     answer.ok().context(
         "the main ledger has not answered in time; run the same command again, which cannot deposit twice",
@@ -224,6 +227,33 @@ pub async fn once(
     let order =
         Order { client: client.clone(), manifest, purse, entry, id: Some(id), drafted: None };
     make(order, open, (DEADLINE_BLOCKS, deadline), out).await
+}
+
+/// Whether the ledger has a deposit by [`once`] with this id, and has not given it back.
+pub async fn stands(
+    ledger: &LedgerClient,
+    head: HeadId,
+    owner: PublicKey,
+    id: &str,
+) -> Result<bool> {
+    let from = Address::owner_only(owner);
+    for deposit in ledger.tagged_deposits(&from, Purse::tag(head, from, id).public()).await? {
+        if !is_given_back(ledger, head, deposit.id()).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub async fn is_given_back(ledger: &LedgerClient, head: HeadId, id: DepositId) -> Result<bool> {
+    let settled = ledger.settled_header(head).await?;
+    let Some(found) = ledger.deposit(id).await? else { return Ok(settled.is_some()) };
+    Ok(match found.state {
+        DepositState::Recovered | DepositState::Refunded { .. } | DepositState::Dropped => true,
+        // A head that has settled credits nothing more.
+        DepositState::Open => settled.is_some(),
+        DepositState::Absorbed { number } => settled.is_some_and(|it| it.deposits.count <= number),
+    })
 }
 
 async fn make(

@@ -120,7 +120,7 @@ impl Purse {
     }
 
     /// A key that only names a deposit, so that the ledger can find it if the journal is lost.
-    fn tag(head: HeadId, payer: Address, id: &str) -> SecretKey {
+    pub fn tag(head: HeadId, payer: Address, id: &str) -> SecretKey {
         SecretKey::from_seed(hash_of("deposit tag", &(head, payer, id)).0)
     }
 
@@ -471,7 +471,7 @@ fn worth_in_fees(deposit: &Deposit) -> u64 {
 }
 
 /// What the last block needed, if that is below `limit`. A bid that would lose anyway is the least.
-fn bid(view: &HeadView, limit: u64) -> u64 {
+pub fn bid(view: &HeadView, limit: u64) -> u64 {
     let outbid = view.crowded_out_fee.saturating_add(1);
     if outbid < limit { outbid.max(view.min_fee) } else { view.min_fee }
 }

@@ -8,16 +8,19 @@ use headwater_claim::final_state;
 use headwater_files::{ExitKit, KIT_FILE, fingerprint};
 use headwater_format::{Address, Asset, Entry, HeadId, Manifest, PublicKey};
 use headwater_reconcile::Archive;
-use headwater_wallet::{Records, Verifier};
+use headwater_wallet::{Debt, Records, Verifier};
 
+use super::marks::Departure;
 use crate::output::Output;
 
 pub struct Estate {
     pub manifest: Manifest,
     pub snapshot: u64,
-    sums: BTreeMap<(Address, Asset), u64>,
+    pub sums: BTreeMap<(Address, Asset), u64>,
     /// Of every owner that the wallet lists.
     pub records: Records,
+    /// The moves into this head that its end has cut short.
+    pub unfinished: Vec<Debt>,
 }
 
 impl Estate {
@@ -61,7 +64,7 @@ impl Estate {
         }
         let owners = BTreeSet::from_iter(listed.iter().map(|it| it.owner));
         let records = owners.into_iter().flat_map(|it| state.records_of(it)).collect();
-        Ok(Self { manifest, snapshot: last.number, sums, records })
+        Ok(Self { manifest, snapshot: last.number, sums, records, unfinished: Vec::new() })
     }
 
     /// One for each address and asset. An open offer counts as its maker's.
@@ -78,8 +81,29 @@ impl Estate {
     /// Those from the heads before this one too. This head's is the first.
     pub fn signposts(&self, account: Address) -> impl Iterator<Item = Address> {
         let standing = self.records.iter().filter(|it| it.1.rekeys > 0).map(|it| *it.0);
-        let earlier = standing.filter(move |it| it.is_signpost_of(account));
+        let due = self.unfinished.iter().flat_map(|it| it.signposts.iter().copied());
+        let earlier = standing.chain(due).filter(move |it| it.is_signpost_of(account));
         [account.signpost(self.head().tag())].into_iter().chain(earlier)
+    }
+
+    /// The earlier heads from which these accounts never arrived whole.
+    pub fn inherited(&self, accounts: &[Address]) -> Vec<Departure> {
+        let own = self
+            .unfinished
+            .iter()
+            .flat_map(|debt| debt.accounts.iter().map(|it| (debt.old_head, *it)));
+        let all = own.chain(self.unfinished.iter().flat_map(|it| it.inherited.iter().copied()));
+        all.filter(|it| accounts.contains(&it.1)).collect()
+    }
+
+    pub fn debt_to(&self, accounts: &[Address]) -> Debt {
+        Debt {
+            accounts: accounts.into(),
+            old_head: self.head(),
+            inherited: self.inherited(accounts),
+            balances: self.balances(|it| accounts.contains(it)),
+            signposts: accounts.iter().flat_map(|it| self.signposts(*it)).collect(),
+        }
     }
 
     pub fn head(&self) -> HeadId {

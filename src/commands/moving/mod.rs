@@ -1,7 +1,9 @@
 //! `wallet move`. See `journal/decisions/a-successor.md`.
 
+mod arrears;
 mod carrier;
 mod estate;
+mod marks;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,14 +11,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use headwater_files::read_key;
 use headwater_format::{Address, Amounts, Asset, Entry, PublicKey, Rekey, SecretKey, Sum};
+use headwater_ledger_net::Views;
 use headwater_wallet::{Outlook, Setup};
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, Member, journal_beside, within};
-use super::rekey;
+use super::{deposit, rekey};
 use crate::output::Output;
 use carrier::Carrier;
 use estate::Estate;
+use marks::Marks;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("old_head").required(true).multiple(true).args(["data", "archive"])))]
@@ -33,10 +38,16 @@ pub struct Args {
     /// The wallet's journal in the old head. Give it once for each copy of the wallet.
     #[arg(long, value_name = "FOLDER", required_unless_present = "archive")]
     after: Vec<PathBuf>,
+    /// All that this account got in the old head is credited, though no journal shows that. Give it once for each.
+    #[arg(long, value_name = "ACCOUNT")]
+    credited: Vec<String>,
+    /// Release 0.8.0 has not moved these accounts out of the old head, so do not search the main ledger for that.
+    #[arg(long)]
+    first_move: bool,
     /// Where this command keeps what it has signed [default: the key file's name, with .journal added].
     #[arg(long, env = "HEADWATER_JOURNAL", value_name = "FOLDER")]
     journal: Option<PathBuf>,
-    /// Stop waiting for the deposits after this many seconds.
+    /// Stop each wait for the main ledger after this many seconds.
     #[arg(long, value_name = "SECONDS", default_value_t = LEDGER_TIMEOUT.as_secs() as u32)]
     timeout: u32,
 }
@@ -49,7 +60,9 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let accounts: Vec<_> = own.iter().map(|it| it.1).collect();
     ensure!(!accounts.is_empty(), "--key is the owner key of none of the wallet's accounts");
     let sources = (args.data.as_deref(), args.archive.as_deref());
-    let estate = Estate::read(sources, &setup.verifier, (owner, &setup.listed()), out).await?;
+    let mut estate = Estate::read(sources, &setup.verifier, (owner, &setup.listed()), out).await?;
+    let ledger = setup.verifier.ledger()?;
+    estate.add_arrears((&args.after, sources.1), owner, ledger).await?;
     let (old_head, member) = (estate.head(), Member::of_wallet(setup).await?);
     for (asset, _) in total(&estate.balances(|it| accounts.contains(it))).iter() {
         let unit = estate.manifest.unit(asset);
@@ -59,8 +72,17 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
             unit.code
         );
     }
+    // A load that was begun is finished, also if one of its accounts has left the file.
+    let begun = setup.loads_to_move(Vec::new())?.into_iter().flatten();
+    let mut leaving =
+        Vec::from_iter(begun.filter(|it| it.owner == owner && !accounts.contains(it)));
+    leaving.extend(&accounts);
+    let own_departures = leaving.iter().map(|it| (old_head, *it));
+    let departures = own_departures.chain(estate.inherited(&leaving)).collect();
+    let marks = Marks { ledger, owner, old_head, target: setup.head, departures };
+    let marks = marks.check(args.first_move, out).await?;
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
-    let outlook = setup.follow((old_head, &estate.records), &folders).await?;
+    let outlook = setup.follow((old_head, &estate.records), &folders, &args.credited).await?;
     let set_signposts = async |account| {
         for signpost in estate.signposts(account) {
             first_rekey(&member, &key, (signpost, None), out).await?;
@@ -96,6 +118,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     }
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
+    // The marks say whether ids that were tried in another head may be used in this one.
+    let journal = journal.join(format!("move-into-{}", setup.head));
     let ledger_patience = Duration::from_secs(args.timeout.into());
     let carrier = Carrier {
         member: &member,
@@ -108,9 +132,15 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let mut loads = setup.loads_to_move(unmoved.clone())?;
     loads.retain(|load| load[0].owner == owner);
     let is_done = |it: &Address| accounts.contains(it) && !unmoved.contains(it);
-    for load in loads.iter().filter(|load| !load.iter().all(is_done)) {
-        carrier.carry(estate.balances(|it| load.contains(it))).await?;
-        for &account in load {
+    let open = loads.iter().filter(|load| !load.iter().all(is_done));
+    let debts = Vec::from_iter(open.map(|load| estate.debt_to(load)));
+    carrier.require_funds(debts.iter().map(|it| &it.balances[..]), marks.missing).await?;
+    debts.iter().try_for_each(|it| it.note(&setup.journal))?;
+    let placing = marks.place(&key, Views::new(ledger, &member.verifier.manifest(), owner), out);
+    deposit::in_time(Instant::now() + ledger_patience, placing).await?;
+    for debt in debts {
+        carrier.carry(debt.balances).await?;
+        for account in debt.accounts {
             set_signposts(account).await?;
         }
     }
@@ -142,6 +172,11 @@ fn report(
         text +=
             &format!("\nthe owner's other addresses had {rest}, which this wallet does not move");
     }
+    if rest.iter().any(|it| it.address.account() == Address::carrier(it.address.owner)) {
+        text += "\nof that, an UNFINISHED earlier move had yet to pay some back. Only the journal that it \
+                 made, given as --after, says to whom. For a move by release 0.8.0 that paid nothing back, \
+                 move from the head before instead, with --first-move";
+    }
     if !others.is_empty() {
         text +=
             &format!("\nNOT moved, as they need their own owner's --key: {}", others.join(", "));
@@ -169,7 +204,7 @@ async fn first_rekey(
     }
     let change = Rekey { account, key, book: None };
     let transfer = change.into_body(verifier.head(), 0).sign([owner]);
-    let deadline = tokio::time::Instant::now() + HEAD_TIMEOUT;
+    let deadline = Instant::now() + HEAD_TIMEOUT;
     ensure!(
         rekey::is_saved((client, &verifier.manifest()), &transfer, deadline).await?,
         "the key of {account} has just been changed in another way: run the same command again"

@@ -16,6 +16,7 @@ mod lies;
 mod limits;
 mod lists;
 mod manifests;
+mod moved_once;
 mod moves;
 mod names;
 mod next_heads;

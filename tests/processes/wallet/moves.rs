@@ -1,7 +1,9 @@
 //! `wallet move` brings a firm's customers into the next head.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 
 use headwater_devnet::{MemberId, Spec, wait_for};
 use headwater_files::write_key;
@@ -21,7 +23,7 @@ fn in_head(head: usize) -> MemberId {
 }
 
 impl Firm {
-    fn head(&self, head: usize) -> HeadId {
+    pub(super) fn head(&self, head: usize) -> HeadId {
         self.net.plan().manifests[head].head_id()
     }
 
@@ -41,17 +43,27 @@ impl Firm {
     }
 
     /// The command that moves the wallet in the folder `wallet` out of that head.
-    fn move_from(&self, head: usize, wallet: &str) -> String {
+    pub(super) fn move_from(&self, head: usize, wallet: &str) -> String {
         let (key, data) = (self.owner_key(), self.net.data_folder(in_head(head)));
         format!("wallet move --key {key} --data {} --after ../{wallet}/journal", data.display())
     }
 
-    fn owner_key(&self) -> String {
+    pub(super) fn interrupt_after_deposit(&self, home: &Path, command: &str) {
+        let mut moving = Command::new(BINARY);
+        moving.current_dir(home).args(command.split_whitespace()).stderr(Stdio::piped());
+        let mut moving = moving.spawn().unwrap();
+        let mut lines = BufReader::new(moving.stderr.take().unwrap()).lines();
+        assert!(lines.any(|it| it.unwrap().starts_with("its fee is")));
+        moving.kill().unwrap();
+        moving.wait().unwrap();
+    }
+
+    pub(super) fn owner_key(&self) -> String {
         self.net.folder(member(0)).join("funds.key").display().to_string()
     }
 
     /// Runs a command as the first member of that head.
-    fn run_in(&self, head: usize, command: &str) -> Result<Value, String> {
+    pub(super) fn run_in(&self, head: usize, command: &str) -> Result<Value, String> {
         let url = self.net.plan().member(in_head(head)).api_url();
         try_run(
             &self.net.folder(in_head(head)),
@@ -59,7 +71,7 @@ impl Firm {
         )
     }
 
-    async fn close(&self, head: usize) {
+    pub(super) async fn close(&self, head: usize) {
         self.net.client(in_head(head)).unwrap().close(self.head(head)).await.unwrap();
         self.wait_until_settled(head).await;
     }
@@ -85,13 +97,13 @@ impl Firm {
         all
     }
 
-    async fn owned_in(&self, head: usize) -> u64 {
+    pub(super) async fn owned_in(&self, head: usize) -> u64 {
         let client = self.net.client(in_head(head)).unwrap();
         client.owner_balance(&self.account.owner).await.unwrap().amount
     }
 }
 
-async fn ended(wallet: &Service, path: &str, order: Value) -> Value {
+pub(super) async fn ended(wallet: &Service, path: &str, order: Value) -> Value {
     wallet.until(Method::POST, path, &order, |it| it["final"] == true).await
 }
 
@@ -154,6 +166,7 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
         // As a run leaves it that is killed while it makes the journal.
         std::fs::create_dir_all(home.join("journal/new-cache/half")).unwrap();
         assert_fails(home, &format!("{command} --timeout 0"), "run the same command again");
+        firm.interrupt_after_deposit(home, &command);
         // An account that was forgotten is added while the first deposits are under way.
         let mut config = config.clone();
         config["accounts"]["spare"] = json!({ "key": "../spare.key", "owner": account.owner });
@@ -224,7 +237,12 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
         "wallet move --key {} --archive ../books --after ../second/journal --journal lost",
         firm.owner_key()
     );
-    assert_fails(&firm.home_with("outdated", &firm.config_in(2)), &slip, "wallet's last head");
+    assert_fails(&firm.home_with("outdated", &firm.config_in(2)), &slip, "into another head");
+    assert_fails(
+        &firm.home_with("mixed", &firm.config_in(2)),
+        &firm.move_from(1, "first"),
+        "wallet's last head",
+    );
     run(&firm.home_with("third", &firm.config_in(2)), &firm.move_from(1, "second"));
     let record = firm.net.client(in_head(2)).unwrap().account(&firm.account).await.unwrap();
     assert_eq!(record.account.record.unwrap().key, None);
@@ -233,22 +251,6 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
         firm.run_in(2, &format!("pay {to} 1 --key funds.key")).unwrap();
     }
     assert_eq!(firm.balances_in(2).await[&(Asset::COIN, 0)], FUNDS + 2);
-}
-
-#[tokio::test]
-async fn balances_are_not_added_to_those_that_an_older_head_has_brought() {
-    let spec = Spec { heads: vec![2, 2, 2], ..spec(2) };
-    let firm = Firm::prepare_in(spec, FUNDS).await.started().await;
-    firm.close(0).await;
-    firm.process.stop().await.unwrap();
-    let first_move = firm.move_from(0, "first");
-    run(&firm.home_with("second", &firm.config_in(1)), &first_move);
-    firm.close(1).await;
-    // Nothing that this run is given names the second head.
-    run(&firm.home_with("slip", &firm.config_in(2)), &format!("{first_move} --journal lost"));
-    let third = firm.home_with("third", &firm.config_in(2));
-    assert_fails(&third, &firm.move_from(1, "second"), "from an earlier head");
-    assert_eq!(firm.owned_in(2).await, FUNDS);
 }
 
 #[tokio::test]
@@ -269,7 +271,7 @@ async fn no_money_moves_while_a_replaced_key_could_spend_it() {
 
 /// Its wallet has the accounts `desk`, whose book it is, and `till`, which has paid "wage" and got a
 /// new key. Another wallet has the account `spare`. Both saw the settlement, but `behind` did not.
-async fn settled_firm() -> (Firm, Value, Value) {
+pub(super) async fn settled_firm() -> (Firm, Value, Value) {
     let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
     let (owner, folder) = (firm.account.owner, firm.folder.path().to_owned());
     let [till, _, newest, _] = ["till", "spare", "newest", "unused"].map(|name| {
@@ -325,8 +327,16 @@ async fn no_journal_is_made_that_would_call_a_paid_id_failed() {
     // The archive shows that the added account had no ids.
     let mut config = firm.config_in(1);
     config["accounts"]["new"] = account("unused");
-    let after =
-        |home: &Path| _ = run(home, "wallet init --after ../first/journal --after ../archive");
+    config["accounts"]["till"]["key"] = json!("../newest.key");
+    let after = |home: &Path| {
+        let init = "wallet init --after ../first/journal --after ../archive";
+        assert_fails(home, init, "the first key of `accounts.till`, which was replaced");
+        let till = text(&config["accounts"]["till"]["address"]);
+        let newest = headwater_files::read_key(&home.join("../newest.key")).unwrap().public();
+        firm.run_in(1, &format!("rekey {till} --new-key {newest} --key {}", firm.owner_key()))
+            .unwrap();
+        run(home, init);
+    };
     let wallet = firm.serve("next", &config, after).await;
     assert_eq!(ended(&wallet, "/v1/payments", order).await["transfer"], paid["transfer"]);
 }
@@ -354,6 +364,8 @@ async fn no_payment_is_left_behind_unposted() {
     let (mut deaf, firm) = (firm.config.clone(), firm.started().await);
     pay_in(&firm, firm.account, "early").await;
     shop.until("early").await;
+    let has_place = || async { Ok(std::fs::metadata(firm.home.join("journal/webhook.json"))?) };
+    wait_for(None, has_place).await.unwrap();
     deaf["webhook"]["url"] = json!(dead_url().await);
     firm.restart_with(&deaf).await;
     pay_in(&firm, firm.account, "late").await;
@@ -364,6 +376,9 @@ async fn no_payment_is_left_behind_unposted() {
     for command in [&command, "wallet init --after ../first/journal"] {
         assert_fails(&home, command, "may not have posted");
     }
+    let mut config = firm.config_in(1);
+    config.as_object_mut().unwrap().remove("webhook");
+    assert_fails(&firm.home_with("hookless", &config), &command, "may not have posted");
 
     firm.restart_with(&firm.config).await;
     shop.until("late").await;
@@ -375,5 +390,9 @@ async fn no_payment_is_left_behind_unposted() {
     };
     wait_for(None, is_noted).await.unwrap();
     firm.process.stop().await.unwrap();
+    write_key(&firm.folder.path().join("till.key"), &SecretKey::generate()).unwrap();
+    let mut config = firm.config_in(1);
+    config["accounts"]["till"] = json!({ "key": "../till.key", "owner": firm.account.owner });
+    assert_fails(&firm.home_with("wider", &config), &command, "--credited till");
     run(&home, &command);
 }

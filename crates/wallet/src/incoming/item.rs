@@ -40,7 +40,7 @@ fn outcome(Offered { maker, amount, offer, .. }: Offered, by: Address, returned:
 
 #[serde_as]
 #[skip_serializing_none]
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct Trade {
     offer: Option<Box<Offer>>,
     outcome: Option<Outcome>,
@@ -49,7 +49,7 @@ struct Trade {
 }
 
 #[serde_as]
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Incoming {
     /// No other has the same.
     pub entry: EntryId,
@@ -137,6 +137,23 @@ impl Incoming {
             at,
             address,
         })
+    }
+
+    pub fn is_sweep_from(&self, account: Address) -> bool {
+        matches!(self.kind, Kind::Sweep) && self.from.iter().any(|it| it.account() == account)
+    }
+
+    /// The parts of a sweep of which `new` was never credited. They share a place in the feed, so the
+    /// new money comes first: a reader that stops between them misses nothing that it must credit.
+    pub fn with_new_money(mut self, new: u64) -> impl Iterator<Item = Self> {
+        let amount = new.min(self.amount);
+        let received = (amount > 0).then(|| {
+            let entry = EntryId(hash_of("wallet sweep's surplus", &self.entry).0);
+            Self { entry, kind: Kind::Received, amount, ..self.clone() }
+        });
+        self.amount -= amount;
+        let rest = (amount == 0 || self.amount > 0).then_some(self);
+        received.into_iter().chain(rest)
     }
 
     /// Stands for what came in from `at` on, and before the snapshot `first`, which was no later than `time`.

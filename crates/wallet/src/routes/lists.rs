@@ -17,6 +17,7 @@ use crate::ended::Reader;
 use crate::explain_refusal;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
+use crate::readers;
 use crate::report::PaymentJson;
 
 /// How long a list waits for the book to be read to its end.
@@ -132,6 +133,13 @@ async fn list_incoming(
         }
         Some(cursor) => Places::read(cursor, members.head)?,
     };
+    // A customer's own reading credits nobody.
+    let is_firms = grant.accounts().is_none_or(|all| all.iter().any(|it| !it.is_sub_account()));
+    let (account, token) = (service.accounts[name].address, grant.token());
+    let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
+    if let Some(reader) = &reader {
+        service.readers.note(reader, false).await.map_err(no_feed)?;
+    }
     let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
@@ -146,6 +154,13 @@ async fn list_incoming(
              them, go on with from={again}, and credit each `entry` only once"
         );
         return Err(ApiError::new(ErrorCode::Conflict, message).resuming_from(again).into());
+    }
+    if let Some(reader) = &reader
+        && page.payments.is_empty()
+        && query.from.as_deref() != Some(FROM_NOW)
+        && members.verifier.settled().is_some_and(|last| page.next.snapshot > last)
+    {
+        service.readers.note(reader, true).await.map_err(no_feed)?;
     }
     places.advance(&feed.sources, page.next);
     let next = places.write(&feed.sources, members.head);

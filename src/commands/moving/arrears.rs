@@ -1,0 +1,88 @@
+//! What an earlier move had yet to pay back when its new head, which is now the old one, ended.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{Address, Asset, Entry, PublicKey};
+use headwater_ledger_net::LedgerClient;
+use headwater_reconcile::{Archive, Chain};
+use headwater_wallet::Debt;
+
+use super::carrier::Load;
+use super::estate::Estate;
+use crate::commands::deposit;
+
+impl Estate {
+    /// Adds that to the balances. Only the `journals` of this head know to whom it is owed.
+    pub async fn add_arrears(
+        &mut self,
+        (journals, archive): (&[PathBuf], Option<&Path>),
+        owner: PublicKey,
+        ledger: &LedgerClient,
+    ) -> Result<()> {
+        for journal in journals {
+            for debt in Debt::all_in(journal)? {
+                // Signposts are set last.
+                let has_arrived =
+                    |it: &Address| self.records.contains_key(&it.signpost(debt.old_head.tag()));
+                if debt.accounts[0].owner != owner
+                    || debt.old_head == self.head()
+                    || debt.accounts.iter().any(has_arrived)
+                    || self.unfinished.contains(&debt)
+                {
+                    continue;
+                }
+                for entry in self.unpaid(&debt, archive, ledger).await? {
+                    *self.sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
+                }
+                self.unfinished.push(debt);
+            }
+        }
+        Ok(())
+    }
+
+    async fn unpaid(
+        &mut self,
+        debt: &Debt,
+        archive: Option<&Path>,
+        ledger: &LedgerClient,
+    ) -> Result<Vec<Entry>> {
+        let owner = debt.accounts[0].owner;
+        let (load, mut unpaid) =
+            (Load::new(owner, debt.old_head, &debt.balances), debt.balances.clone());
+        for (id, Entry { amount, address, asset }) in load.deposits(&self.manifest)? {
+            let left = self.sums.remove(&(address, asset)).unwrap_or(0);
+            if left == amount || !deposit::stands(ledger, self.head(), owner, &id).await? {
+                continue;
+            }
+            if left == 0 {
+                unpaid.retain(|it| it.asset != asset);
+                continue;
+            }
+            let archive = archive.context(
+                "the move into the old head had paid back only some balances when that ended: add its \
+                 --archive, which shows which",
+            )?;
+            let paid = self.payees_of(address, &Archive::open(archive)?)?;
+            unpaid.retain(|it| !paid.contains(&(it.address, it.asset)));
+        }
+        Ok(unpaid)
+    }
+
+    fn payees_of(&self, carrier: Address, archive: &Archive) -> Result<BTreeSet<(Address, Asset)>> {
+        let (mut chain, mut after, mut payees) =
+            (Chain::new(&self.manifest, 0), 0, BTreeSet::new());
+        while after < self.snapshot {
+            let rounds = archive.rounds_after(after)?;
+            ensure!(!rounds.is_empty(), "--archive lacks snapshot {}", after + 1);
+            chain.extend(&rounds)?;
+            after += rounds.len() as u64;
+            let saved = rounds.iter().filter(|it| it.header.number <= self.snapshot);
+            let bodies = saved.flat_map(|it| &it.transfers).map(|it| &it.transfer.body);
+            let own = bodies.filter(|it| it.link().is_some_and(|it| it.from == carrier));
+            payees.extend(own.flat_map(|it| &it.outputs).map(|it| (it.address, it.asset)));
+        }
+        Ok(payees)
+    }
+}
