@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
     Account, Address, Answer, Body, EntryId, Hash, HeadId, Offered, Output, PublicKey, SecretKey,
-    Transfer, TransferId, Witness, encode,
+    Transfer, TransferId, Unproven, Witness, encode,
 };
 
-use crate::{Bar, IdHash, Pocket, Record, Refusal, Reply, Task};
+use crate::{Bar, IdHash, Listing, Pocket, Record, Refusal, Reply, Task, Wanted};
 
 /// An account. Its sub-accounts need no listing.
 #[derive(Clone)]
@@ -70,12 +70,6 @@ pub enum Source {
     Unknown(TransferId),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Coin {
-    pub id: EntryId,
-    pub amount: u64,
-}
-
 /// What the member in use says of the head.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct HeadStatus {
@@ -112,11 +106,9 @@ pub enum Question {
         since: u64,
         can_check: bool,
     },
-    /// If it `is_decisive`, an order fails by it. That takes the firm's own member, or else the
-    /// richest listing of all members that answer.
     Entries {
         pocket: Pocket,
-        is_decisive: bool,
+        wanted: Wanted,
     },
     /// Whether these are open. `address` is a side of each. Orders fail by it, as by a decisive listing.
     Offers {
@@ -146,12 +138,11 @@ pub enum Event {
     Spends(Spends),
     /// The question was about another head, and nothing at hand has its history.
     Unreadable,
-    /// All of its entries, from behind the read barrier.
-    Entries(Pocket, Vec<Coin>),
-    /// The open offers with the entries that were asked about, from there too.
+    Entries(Pocket, Unproven<Listing>),
+    /// The open offers with the entries that were asked about, from behind the read barrier.
     Offers {
         ticket: u64,
-        open: Vec<Offered>,
+        open: Unproven<Vec<Offered>>,
     },
     /// The highest time of a saved header.
     Clock {
@@ -251,7 +242,7 @@ impl Unsigned {
 
     /// Whether it is a link that pays an order.
     pub fn is_payment(&self) -> bool {
-        self.body.link().is_some() && !self.body.outputs.is_empty()
+        self.body.link().is_some_and(|it| !it.note.is_empty()) && !self.body.outputs.is_empty()
     }
 }
 
@@ -293,6 +284,9 @@ pub enum Notice {
     },
     /// The member's links form no chain. The shell should leave it.
     FalseLinks,
+    /// The member saves nothing that spends another's listing, so one of them lies. The shell
+    /// should leave it, which gives the other a turn to bear its listing out.
+    DisputedListing,
     /// An older release's journal had this, and history shows otherwise.
     Corrected(Box<Record>),
     /// A pending id was given up, as it may have ended in history that is gone.

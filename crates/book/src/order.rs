@@ -106,6 +106,10 @@ impl Order {
                 Err("that is a reservation: capture or release it")?
             }
             _ if part.is_some() => Err("only a capture takes an amount")?,
+            // Feeds and statements could not tell its two legs from change.
+            (Kind::Accept, Some(price)) if price.asset == money.asset => {
+                Err("that offer's price is in its own asset, so it is no swap: decline it")?
+            }
             (Kind::Accept, Some(price)) => {
                 (taker, Entry { amount: price.amount, asset: price.asset, ..money })
             }
@@ -213,4 +217,16 @@ impl Order {
             && self.output.address == Address::owner_only(self.from.owner)
             && present.owner != self.from.owner
     }
+}
+
+#[test]
+fn an_offer_that_no_wallet_would_make_can_be_declined_and_not_accepted() {
+    use headwater_format::{Price, SecretKey};
+    let [maker, taker] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+    let (asset, entry) = (Asset(1), EntryId([1; 32]));
+    let offer = Offer { taker, price: Some(Price { asset, amount: 100 }), until: None };
+    let offered = Offered { entry, maker, asset, amount: 30, offer };
+    assert!(Order::offering(offered.money(), offer, Vec::new()).is_err());
+    assert!(Order::ending(offered, Kind::Accept, None, Vec::new()).is_err());
+    assert!(Order::ending(offered, Kind::Decline, None, Vec::new()).is_ok());
 }

@@ -140,6 +140,7 @@ caught_by_seeds! {
     sets_nothing_aside: "wallet-sets-nothing-aside" breaks W3,
     signs_early: "wallet-signs-early" breaks W1 | W2,
     skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2,
+    splits_with_no_link: "wallet-splits-with-no-link" breaks W1,
     takes_a_new_date: "wallet-takes-a-new-date" breaks W1 | W2,
     takes_an_old_journal_for_whole: "wallet-takes-an-old-journal-for-whole" breaks W1 | W2,
     takes_any_batch: "wallet-takes-any-batch" breaks W1 | W2,

@@ -289,6 +289,10 @@ fn report(notice: Notice, outlets: &Outlets) {
             let lie = lie("its links of the wallet's book form no chain");
             outlets.caught.send_replace(Some(Caught { member: None, lie }));
         }
+        Notice::DisputedListing => {
+            let lie = lie("it refuses entries that another member lists, so one of the two lies");
+            outlets.caught.send_replace(Some(Caught { member: None, lie }));
+        }
         Notice::Corrected(old) => error!("{}", explain_correction(&old)),
         Notice::Dropped { id } => {
             error!(id, "a pending order is given up, as history that is gone may have paid it")

@@ -134,15 +134,14 @@ impl Members {
     /// One member's answer, last. If that `is_decisive` and another firm's, all others' too.
     async fn opinions<T, Asking: Future<Output = Result<T>>>(
         &self,
-        ask: impl Fn(Client) -> Asking,
+        ask: impl Fn(Node) -> Asking,
         is_decisive: impl FnOnce(&T) -> bool,
     ) -> Result<Vec<T>> {
         let ask = &ask;
-        let (is_own, first) =
-            self.ask(|it| async move { Ok((it.is_own, ask(it.client).await?)) }).await?;
+        let (is_own, first) = self.ask(|it| async move { Ok((it.is_own, ask(it).await?)) }).await?;
         let second_opinion = |index| async move {
             self.status_of(index).await.ok()?;
-            timeout(STATUS_TIMEOUT, ask(self.client(index))).await.ok()?.ok()
+            timeout(STATUS_TIMEOUT, ask(self.node(index))).await.ok()?.ok()
         };
         let others =
             if !is_own && self.count() > 1 && is_decisive(&first) { self.count() } else { 0 };
@@ -296,17 +295,16 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
                 }
             }))
         }
-        Question::Entries { pocket, is_decisive } => {
-            listings::one(members, pocket, is_decisive).await
-        }
+        Question::Entries { pocket, ref wanted } => listings::one(members, pocket, wanted).await,
         Question::Offers { ticket, address, ref offers } => {
             let entries = &Vec::from_iter(offers.iter().map(|it| it.entry));
-            let ask = |client: Client| async move {
+            let ask = |Node { client, .. }| async move {
                 let open = client.named_offers(&address, entries).await?.offers;
                 Ok(Vec::from_iter(open.iter().map(OpenOffer::offered)))
             };
             let lacks_any = |open: &Vec<_>| offers.iter().any(|it| !open.contains(it));
-            Ok(Event::Offers { ticket, open: members.opinions(ask, lacks_any).await?.concat() })
+            let open = Unproven::new(members.opinions(ask, lacks_any).await?.concat());
+            Ok(Event::Offers { ticket, open })
         }
         Question::Clock => {
             let header =

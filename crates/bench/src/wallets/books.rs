@@ -83,7 +83,9 @@ impl Books {
         body: &Body,
         payer: Option<Address>,
     ) -> Result<()> {
-        let Some((link, first)) = body.link().zip(body.outputs.first()) else {
+        let Some((link, first)) =
+            body.link().filter(|it| !it.note.is_empty()).zip(body.outputs.first())
+        else {
             let is_split = body.outputs.iter().all(|it| Some(it.address) == payer);
             let is_float = payer.is_some_and(|it| orders.floats.contains(&it));
             ensure!(is_split || is_float, "has no order");

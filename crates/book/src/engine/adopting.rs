@@ -266,11 +266,16 @@ impl<R: Rows> Engine<R> {
     fn sweep(&mut self, account: Address) {
         let pocket = Pocket::of_coin(account);
         if self.purse(pocket).decided == 0 {
-            return self.want_listing(pocket, 1);
+            self.purse(pocket).also_needed = u128::MAX;
+            let next = self.purse(pocket).fresh + 1;
+            return self.want_listing(pocket, next);
         }
+        self.purse(pocket).also_needed = 0;
         let mut is_left = self.purse(pocket).entries() > 0;
         while is_left {
-            self.split(pocket, Vec::new(), Vec::new());
+            if !self.merge(pocket) {
+                return;
+            }
             is_left = self.purse(pocket).entries() > 1;
         }
         self.preparation.swept.insert(account);

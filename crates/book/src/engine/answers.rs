@@ -12,6 +12,7 @@ use headwater_mutants::mutant;
 use super::Engine;
 use super::lines::Line;
 use super::signing::MAX_PIECES;
+use super::suspicions::Suspicion;
 use crate::flights::{Flight, Purpose};
 use crate::*;
 
@@ -30,7 +31,9 @@ pub struct Setbacks {
     pauses: ExponentialBackoff,
     not_before_ms: u64,
     /// The read of the book that must come before the next link.
-    read: u64,
+    pub read: u64,
+    pub suspicion: Option<Suspicion>,
+    pub connections: u64,
     must_resend: bool,
     /// An id that is on its way has been cancelled.
     pub is_outdated: bool,
@@ -44,7 +47,7 @@ pub struct Setbacks {
     /// The most pieces of a split.
     pub pieces: usize,
     /// So that the wallet does not take itself for another spender.
-    dropped: HashSet<TransferId>,
+    pub dropped: HashSet<TransferId>,
 }
 
 impl Default for Setbacks {
@@ -53,6 +56,8 @@ impl Default for Setbacks {
             pauses: PAUSES.build(),
             not_before_ms: 0,
             read: 0,
+            suspicion: None,
+            connections: 0,
             must_resend: false,
             is_outdated: false,
             moved_ms: 0,
@@ -118,6 +123,8 @@ impl<R: Rows> Engine<R> {
             let Flight { id, body, pocket, purpose, .. } = self.flights.land();
             if let Some((pocket, moves)) = pocket {
                 self.purse(pocket).land(moves);
+                self.purse(pocket).refusals.clear();
+                self.give_turn(pocket);
             }
             if let Some(book) = self.book().filter(|_| body.link().is_some()) {
                 self.append(book, id, &body, snapshot, withdrawal)?;
@@ -167,7 +174,10 @@ impl<R: Rows> Engine<R> {
         match self.setbacks.is_outdated
             || (has_expired && !mutant("wallet-resends-what-has-expired"))
         {
-            true => self.start_again(),
+            true => {
+                self.start_again();
+                self.setbacks.suspicion = None;
+            }
             false => self.flights.send_all_again(),
         }
     }
@@ -186,6 +196,8 @@ impl<R: Rows> Engine<R> {
 
     fn on_invalid(&mut self, why: Invalid) {
         let first = self.flights.first().expect("it was refused");
+        let expired = first.body.valid_until.filter(|_| why == Invalid::Expired);
+        let has_money = first.pocket.is_some();
         let (from, keys) = (
             first.from,
             match &first.purpose {
@@ -216,7 +228,12 @@ impl<R: Rows> Engine<R> {
         }
         self.setbacks.last_invalid = Some(why).filter(|it| !Answer::for_invalid(*it).is_final());
         self.start_again();
-        keys.into_iter().for_each(|key| self.set_aside(key));
+        for key in keys {
+            self.set_aside(key, has_money);
+            self.amend(key, |open| {
+                open.seems_expired |= expired.is_some() && open.task.valid_until == expired
+            });
+        }
     }
 
     fn on_spent(&mut self, by: TransferId) {
@@ -241,7 +258,11 @@ impl<R: Rows> Engine<R> {
     }
 
     fn start_again(&mut self) {
+        let takes_offer =
+            self.flights.first().and_then(|it| it.body.link()?.takes.as_ref()).is_some();
         let blamed = self.blame_offer();
+        // An offer that nobody has shown open is the likelier cause.
+        self.setbacks.suspicion = self.suspicion().filter(|_| !takes_offer || blamed.is_some());
         self.drop_flights();
         blamed.into_iter().for_each(|key| self.amend(key, |open| open.line = Line::Aside));
         self.setbacks.read = self.want_all_read();
@@ -267,12 +288,15 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// It keeps its money, and the rest go on without it.
-    pub(super) fn set_aside(&mut self, key: IdHash) {
+    /// The rest go on without it until the next block.
+    pub(super) fn set_aside(&mut self, key: IdHash, keeps_money: bool) {
         if self.lines.aside.is_empty() {
             self.setbacks.block = self.next_block();
         }
-        self.amend(key, |open| (open.line, open.task.is_funded) = (Line::Aside, true));
+        self.amend(key, |open| {
+            open.line = Line::Aside;
+            open.task.is_funded |= keeps_money;
+        });
     }
 
     fn next_block(&self) -> (u64, u64) {

@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 
 use super::Engine;
 use super::tasks::Outcome;
+use crate::purse::Purse;
 use crate::*;
 
 /// By then its caller has given up.
@@ -16,9 +17,10 @@ pub struct Batch {
     ticket: u64,
     requests: Vec<Request>,
     deadline_ms: u64,
-    /// It goes by decisive listings of this number or later, which these pockets have yet to get.
+    /// It goes by decisive listings of this number or later.
     first_listing: u64,
-    unlisted: Vec<Pocket>,
+    /// The pockets that it waits for, each with the listing that it needs.
+    unlisted: Vec<(Pocket, u64)>,
     /// Another wallet may have paid the batch, so money is too little only after this read of the book.
     read: Option<u64>,
 }
@@ -56,9 +58,9 @@ impl<R: Rows> Engine<R> {
         &mut self,
         batch: &mut Batch,
     ) -> io::Result<Option<Result<Vec<Reply>, Refusal>>> {
-        while let Some(&pocket) = batch.unlisted.last() {
-            if self.purse(pocket).decided < batch.first_listing {
-                self.want_listing(pocket, batch.first_listing);
+        while let Some(&(pocket, listing)) = batch.unlisted.last() {
+            if self.purse(pocket).fresh < listing {
+                self.want_listing(pocket, listing);
                 return Ok(None);
             }
             batch.unlisted.pop();
@@ -93,18 +95,22 @@ impl<R: Rows> Engine<R> {
         } else if new.iter().any(|task| self.is_full_for(task, new.len())) && !self.has_ended() {
             return Ok(Some(Err(Refusal::Busy)));
         }
-        batch.unlisted = needs
-            .keys()
-            .copied()
-            .filter(|it| self.purse(*it).decided < batch.first_listing)
-            .collect();
+        let has_left = |purse: &Purse| purse.worth().saturating_sub(purse.owed);
+        for (&pocket, &need) in &needs {
+            let purse = self.purse(pocket);
+            let listing = if has_left(purse) < need { purse.decided } else { purse.fresh };
+            if listing < batch.first_listing {
+                purse.also_needed = purse.also_needed.max(need);
+                let next = batch.first_listing.max(purse.fresh + 1);
+                batch.unlisted.push((pocket, next));
+                self.want_listing(pocket, next);
+            }
+        }
         if !batch.unlisted.is_empty() {
-            batch.unlisted.iter().for_each(|it| self.want_listing(*it, batch.first_listing));
             return Ok(None);
         }
         for (pocket, need) in needs {
-            let purse = self.purse(pocket);
-            let has = purse.worth().saturating_sub(purse.owed);
+            let has = has_left(self.purse(pocket));
             if has < need && !mutant("wallet-takes-any-batch") {
                 let is_sure = batch.read.is_some();
                 batch.read = Some(self.want_all_read());

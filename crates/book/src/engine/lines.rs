@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use headwater_format::Address;
+use headwater_format::{Address, Unproven};
 use headwater_mutants::mutant;
 
 use super::Engine;
@@ -30,7 +30,16 @@ pub enum Line {
     List(u64),
     /// For the next block.
     Aside,
+    /// For a link that pays it.
     Signed,
+    /// For a link that does not.
+    SignedUnpaid,
+}
+
+impl Line {
+    pub fn is_signed(self) -> bool {
+        matches!(self, Self::Signed | Self::SignedUnpaid)
+    }
 }
 
 pub struct Open {
@@ -43,13 +52,39 @@ pub struct Open {
     pub is_offer_seen: bool,
     /// Money counts as too little only in the decisive listing of this number, or a later one.
     pub first_listing: u64,
+    /// A link that pays it may have been sent, and can be saved although it was dropped.
+    pub was_signed: bool,
+    /// A member says that its last height has passed. Only the book can bear that out.
+    pub seems_expired: bool,
+}
+
+impl Open {
+    /// Whether it may take money that its purse still shows.
+    fn is_owed(&self) -> bool {
+        match self.line {
+            Line::Signed => false,
+            _ if self.task.verdict.is_some() => {
+                self.was_signed && !mutant("wallet-frees-what-it-has-signed")
+            }
+            Line::Early | Line::SignedUnpaid => self.task.is_funded || self.was_signed,
+            _ => true,
+        }
+    }
+
+    /// Whether it waits for a time, before which nothing is linked for it.
+    pub fn is_resting(&self) -> bool {
+        matches!(self.line, Line::Early | Line::Aside)
+    }
 }
 
 #[derive(Default)]
 pub struct Lines {
     arrivals: u64,
-    /// By `created_at` and arrival. The others are by arrival.
+    /// By `created_at` and arrival.
     pub early: BTreeMap<(u64, u64), IdHash>,
+    /// Those of any line that a new height can expire, by `valid_until` and arrival.
+    pub deadlines: BTreeMap<(u64, u64), IdHash>,
+    /// These are by arrival.
     pub verdicts: BTreeMap<u64, IdHash>,
     pub withdrawals: BTreeMap<u64, IdHash>,
     pub lists: BTreeMap<(Pocket, u64), IdHash>,
@@ -80,7 +115,8 @@ impl<R: Rows> Engine<R> {
     pub fn funds(&self, address: Address) -> Funds {
         self.lines.purses.get(&Pocket::of_coin(address)).map_or_else(Funds::default, |purse| {
             Funds {
-                available: purse.is_listed.then(|| purse.worth().saturating_sub(purse.promised)),
+                available: (purse.is_listed && !purse.has_more)
+                    .then(|| purse.worth().saturating_sub(purse.promised)),
                 free_entries: purse.entries(),
                 queued: purse.queue.len(),
                 pending: purse.pending,
@@ -100,11 +136,11 @@ impl<R: Rows> Engine<R> {
             return true;
         }
         self.want_listing(pocket, listing);
-        self.purse(pocket).decided >= listing
+        self.purse(pocket).fresh >= listing
     }
 
     /// A later task for an id replaces an earlier one.
-    pub(super) fn keep(&mut self, task: Task) {
+    pub(super) fn keep(&mut self, task: Task, was_signed: bool) {
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
         let line = self.line_for(&task, false);
@@ -115,6 +151,8 @@ impl<R: Rows> Engine<R> {
             pocket: None,
             is_offer_seen: false,
             first_listing: 0,
+            was_signed,
+            seems_expired: false,
         }));
     }
 
@@ -160,14 +198,19 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Puts it into its line and its purse's sums, or takes it out.
-    fn count(&mut self, Open { task, arrival, line, pocket, .. }: &Open, is_in: bool) {
+    fn count(&mut self, open: &Open, is_in: bool) {
         fn set<K: Ord>(line: &mut BTreeMap<K, IdHash>, place: K, key: Option<IdHash>) {
             match key {
                 Some(key) => line.insert(place, key),
                 None => line.remove(&place),
             };
         }
+        let Open { task, arrival, line, pocket, seems_expired, .. } = open;
         let key = is_in.then_some(task.key);
+        let is_dealt_with = line.is_signed() || (*seems_expired && open.is_resting());
+        if let Some(last) = task.valid_until.filter(|_| task.verdict.is_none() && !is_dealt_with) {
+            set(&mut self.lines.deadlines, (last, *arrival), key);
+        }
         match line {
             Line::Early => {
                 set(&mut self.lines.early, (task.created_at_ms.unwrap_or(0), *arrival), key)
@@ -179,20 +222,21 @@ impl<R: Rows> Engine<R> {
             }
             Line::Aside => set(&mut self.lines.aside, *arrival, key),
             Line::Offers => set(&mut self.lines.offers, *arrival, key),
-            Line::Purse | Line::Asked(_) | Line::Signed => {}
+            Line::Purse | Line::Asked(_) | Line::Signed | Line::SignedUnpaid => {}
         }
         let Some((pocket, order)) = pocket.zip(task.order.as_ref()) else { return };
         let purse = self.purse(pocket);
         if *line == Line::Purse {
             set(&mut purse.queue, *arrival, key);
         }
-        let is_owed = *line != Line::Signed && task.verdict.is_none();
-        let owed = u128::from(order.cost()) * u128::from(is_owed);
-        let promised = owed * u128::from(task.is_funded);
-        (purse.pending, purse.owed, purse.promised) = match is_in {
-            true => (purse.pending + 1, purse.owed + owed, purse.promised + promised),
-            false => (purse.pending - 1, purse.owed - owed, purse.promised - promised),
-        };
+        let owed = u128::from(order.cost()) * u128::from(open.is_owed());
+        let promised = owed * u128::from(task.is_funded && task.verdict.is_none());
+        let expiring = promised * u128::from(*seems_expired);
+        purse.pending = if is_in { purse.pending + 1 } else { purse.pending - 1 };
+        let sums = [&mut purse.owed, &mut purse.promised, &mut purse.expiring];
+        for (sum, part) in sums.into_iter().zip([owed, promised, expiring]) {
+            *sum = if is_in { *sum + part } else { *sum - part };
+        }
     }
 
     pub(super) fn give_turn(&mut self, pocket: Pocket) {
@@ -237,8 +281,8 @@ impl<R: Rows> Engine<R> {
             (self.lines.listings, self.lines.asked) = (number, self.lines.asked + 1);
             let purse = self.purse(pocket);
             purse.is_in_line_for_listing = false;
-            let is_decisive = purse.ask(number);
-            self.effects.questions.push(Question::Entries { pocket, is_decisive });
+            let wanted = purse.ask(number);
+            self.effects.questions.push(Question::Entries { pocket, wanted });
         }
         let Lines { purses, ages, .. } = &mut self.lines;
         for _ in MAX_PURSES..purses.len() {
@@ -250,9 +294,10 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    pub(super) fn on_entries(&mut self, pocket: Pocket, coins: Vec<Coin>) {
+    pub(super) fn on_entries(&mut self, pocket: Pocket, listing: Unproven<Listing>) {
         self.lines.asked -= 1;
-        self.purse(pocket).list(coins);
+        let connection = self.setbacks.connections;
+        self.purse(pocket).list(listing.for_the_head_to_check(), connection);
         self.want_listing(pocket, 0);
         self.give_turn(pocket);
     }

@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 use smallvec::SmallVec;
 
 use super::reading::{Adoption, Frame};
+use super::suspicions::pocket_split_by;
 use super::{Engine, Stage};
 use crate::memory::{Position, Progress};
 use crate::*;
@@ -159,7 +160,7 @@ impl<R: Rows> Engine<R> {
                 Some(count) => {
                     return self.land_through(count, link.snapshot, link.first_withdrawal);
                 }
-                None => self.on_other_link(&link),
+                None => self.on_other_link(id, &link),
             }
         }
         let progress = self.sources.edit(source);
@@ -168,7 +169,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Another wallet has signed it, or this one did before a surprise.
-    fn on_other_link(&mut self, SavedLink { body, snapshot, .. }: &SavedLink) {
+    fn on_other_link(&mut self, id: TransferId, SavedLink { body, snapshot, .. }: &SavedLink) {
         let link = body.link().expect("the chain is checked");
         let is_ordered = match Note::read(&link.note) {
             Some(Note::Paid(key)) => self.open.get(&key).is_some_and(|open| {
@@ -179,6 +180,7 @@ impl<R: Rows> Engine<R> {
             Some(Note::List) => {
                 Note::listed(&link.note).iter().flatten().all(|it| self.open.contains_key(it))
             }
+            _ if !body.outputs.is_empty() => pocket_split_by(body).is_some(),
             note => link.note.is_empty() || matches!(note, Some(Note::Nonce(_))),
         };
         let is_told = matches!(self.effects.notices.last(), Some(Notice::OtherWriter { .. }));
@@ -186,6 +188,7 @@ impl<R: Rows> Engine<R> {
             self.counts.conflicts += 1;
             self.effects.notices.push(Notice::OtherWriter { snapshot: *snapshot });
         }
+        self.blame_link(id, body);
         self.drop_flights();
         for asset in body.outputs.iter().map(|it| it.asset).chain([Asset::COIN]) {
             self.forget_purse(Pocket { address: link.from, asset });

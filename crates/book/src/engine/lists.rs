@@ -10,6 +10,7 @@ use headwater_mutants::{assert_rule, mutant};
 
 use super::Engine;
 use super::lines::Line;
+use super::splits::Gathered;
 use crate::flights::Purpose;
 use crate::*;
 
@@ -27,9 +28,7 @@ impl<R: Rows> Engine<R> {
             let keys: Vec<_> = waiting.map(|it| *it.1).take(MAX_LISTED).collect();
             let has_waited = self.open[first].line != Line::List(self.height());
             let is_due = keys.len() == MAX_LISTED || has_waited || is_overdue || self.is_command;
-            if is_due && self.purse(pocket).is_listed {
-                self.link_list(pocket, keys);
-            } else {
+            if !(is_due && self.purse(pocket).is_listed && self.link_list(pocket, keys)) {
                 self.want_listing(pocket, 0);
                 from = Excluded((pocket, u64::MAX));
             }
@@ -39,8 +38,8 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// Takes each of these out of the line.
-    fn link_list(&mut self, pocket: Pocket, waiting: Vec<IdHash>) {
+    /// Takes each of these out of the line. False if they stay, as merges must be saved first.
+    fn link_list(&mut self, pocket: Pocket, waiting: Vec<IdHash>) -> bool {
         let has = u64::try_from(self.purse(pocket).worth()).unwrap_or(u64::MAX);
         let (mut keys, mut outputs, mut sum, mut valid_until) = (Vec::new(), Vec::new(), 0, None);
         for key in waiting {
@@ -50,8 +49,7 @@ impl<R: Rows> Engine<R> {
                 "no id is paid that may have ended",
             );
             let output = &task.order.as_ref().expect("only orders are listed").output;
-            let has_expired = task.valid_until.is_some_and(|it| it < self.height());
-            if has_expired || output.amount > has - sum || !self.has_key_of(pocket.address) {
+            if output.amount > has - sum || !self.has_key_of(pocket.address) {
                 self.enqueue(key);
             } else {
                 valid_until = valid_until.into_iter().chain(task.valid_until).min();
@@ -60,21 +58,26 @@ impl<R: Rows> Engine<R> {
                 outputs.push(output.clone());
             }
         }
-        match keys[..] {
-            [] => {}
-            [only] => self.split_and_pay(pocket, vec![(only, sum)], sum),
-            _ if !self.gather(pocket, sum, 1) => keys.into_iter().for_each(|it| self.set_aside(it)),
-            _ => {
+        let gathered = match keys[..] {
+            [] => return true,
+            [only] => return self.split_and_pay(pocket, vec![(only, sum)], sum),
+            _ => self.gather(pocket, sum, 1),
+        };
+        match gathered {
+            Gathered::NotYet => return false,
+            Gathered::Stuck => keys.into_iter().for_each(|it| self.set_aside(it, true)),
+            Gathered::Enough => {
                 let coin = self.purse(pocket).exactly(sum).unwrap_or_else(|| {
                     let split = self.split(pocket, keys.clone(), vec![sum]);
                     Coin { id: EntryId::of_output(split, 0), amount: sum }
                 });
                 let body =
-                    self.link(pocket.address, Note::listing(&keys), (None, Some(coin)), outputs);
+                    self.link(pocket.address, Note::listing(&keys), (None, &[coin]), outputs);
                 let valid_until = valid_until.filter(|_| !mutant("wallet-lists-late"));
-                keys.iter().for_each(|key| self.amend(*key, |open| open.line = Line::Signed));
+                keys.iter().for_each(|key| self.note_signed(*key));
                 self.launch(pocket, &[coin], Body { valid_until, ..body }, Purpose::Lists(keys));
             }
         }
+        true
     }
 }

@@ -18,13 +18,15 @@ mod reading;
 mod reports;
 mod settlements;
 mod signing;
+mod splits;
+mod suspicions;
 mod tasks;
 
 use std::collections::HashSet;
 use std::io;
 
 use foldhash::HashMap;
-use headwater_format::{Address, HeadId, TransferId};
+use headwater_format::{Address, Assumption, HeadId, TransferId};
 use headwater_mutants::mutant;
 
 pub use self::formers::LateSweep;
@@ -141,7 +143,10 @@ impl<R: Rows> Engine<R> {
     pub fn handle(&mut self, now_ms: u64, event: Event) -> io::Result<()> {
         self.now_ms = now_ms;
         match event {
-            Event::Connected => self.send_all_again(),
+            Event::Connected => {
+                self.setbacks.connections += 1;
+                self.send_all_again()
+            }
             Event::Disconnected => self.status.iter_mut().for_each(|it| it.is_saving = false),
             Event::Status(status) => self.on_status(status),
             Event::Answers(answers) => {
@@ -152,7 +157,9 @@ impl<R: Rows> Engine<R> {
             Event::Spends(page) => self.on_spends(page)?,
             Event::Unreadable => self.on_unreadable(),
             Event::Entries(pocket, coins) => self.on_entries(pocket, coins),
-            Event::Offers { ticket, open } => self.on_offers(ticket, &open),
+            Event::Offers { ticket, open } => {
+                self.on_offers(ticket, &open.assumed(Assumption::OneHonestAnswer))
+            }
             Event::Clock { time_ms } => self.on_clock(time_ms),
             Event::Payouts(answer) => {
                 if let Some((witness, (count, final_below))) = self.asked_witness.take().zip(answer)
@@ -171,6 +178,7 @@ impl<R: Rows> Engine<R> {
         self.now_ms = now_ms;
         self.judge_flights()?;
         self.read_on()?;
+        self.blame_listing();
         self.prepare()?;
         self.sign_all();
         self.decide_batches()?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_UNPAID;
-use headwater_format::{Address, Body, Entry, EntryId, Link, Offered, Output};
+use headwater_format::{Address, Body, Link, Offered, Output};
 use headwater_mutants::{assert_rule, mutant};
 
 use super::lines::Line;
@@ -13,8 +13,6 @@ use crate::*;
 
 /// With the most inputs and change, a split for this many payments still fits one transfer.
 pub const MAX_PIECES: usize = 128;
-/// Past this many entries, an address that pays is merged even if no payment needs that.
-const MAX_ENTRIES: usize = 1024;
 const FIRST_NUDGE_PAUSE_MS: u64 = 10;
 const LONGEST_NUDGE_PAUSE_MS: u64 = 1000;
 
@@ -65,6 +63,7 @@ impl<R: Rows> Engine<R> {
         }
         let waiting = self.lines.withdrawals.values().take(self.withdrawal_room());
         waiting.copied().collect::<Vec<_>>().into_iter().for_each(|key| self.enqueue(key));
+        self.expire_orders();
         while self.flights.room() > 0
             && !(self.lines.verdicts.is_empty() && self.lines.turns.is_empty())
         {
@@ -78,6 +77,18 @@ impl<R: Rows> Engine<R> {
             }
         }
         self.link_lists();
+    }
+
+    fn expire_orders(&mut self) {
+        while self.flights.room() > 0
+            && let Some((&(last, _), &key)) = self.lines.deadlines.first_key_value()
+            && last < self.height()
+        {
+            self.amend(key, |open| open.seems_expired = true);
+            if !self.open[&key].is_resting() {
+                self.link_unpaid(key, Unpaid::Expired);
+            }
+        }
     }
 
     pub(super) fn withdrawal_room(&self) -> usize {
@@ -111,9 +122,7 @@ impl<R: Rows> Engine<R> {
                 purse.promised
             };
             let has = purse.worth().saturating_sub(kept + u128::from(sum));
-            if open.task.valid_until.is_some_and(|it| it < height) {
-                self.link_unpaid(key, Unpaid::Expired);
-            } else if !self.has_key_of(pocket.address) || order.first_height() > Some(height) {
+            if !self.has_key_of(pocket.address) || order.first_height() > Some(height) {
                 self.amend(key, |open| open.line = Line::Aside);
             } else if amount == 0 {
                 self.link_payment(key, pocket, None);
@@ -123,9 +132,14 @@ impl<R: Rows> Engine<R> {
                 } else if purse.decided < open.first_listing
                     && !mutant("wallet-fails-on-an-old-listing")
                 {
-                    return self.want_listing(pocket, open.first_listing);
+                    return self.want_listing(pocket, open.first_listing.max(purse.fresh + 1));
                 }
-                self.fail(key, has);
+                // Money that is about to be freed is worth waiting for.
+                let soon = purse.worth().saturating_sub(kept.saturating_sub(purse.expiring));
+                match soon >= u128::from(amount) && !mutant("wallet-keeps-expired-money") {
+                    true => self.set_aside(key, false),
+                    false => self.fail(key, has),
+                }
             } else if is_withdrawal && open.task.is_bulk {
                 self.amend(key, |open| {
                     (open.line, open.task.is_funded) = (Line::List(height), true)
@@ -142,69 +156,25 @@ impl<R: Rows> Engine<R> {
                 }
             }
         }
-        if !pieces.is_empty() {
-            self.split_and_pay(pocket, pieces, sum);
-        }
-        if self.purse(pocket).entries() > MAX_ENTRIES {
-            self.split(pocket, Vec::new(), Vec::new());
-        }
-        self.give_turn(pocket);
-    }
-
-    /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The links
-    /// follow the split at once, and the head saves them all in one round.
-    pub(super) fn split_and_pay(&mut self, pocket: Pocket, pieces: Vec<(IdHash, u64)>, sum: u64) {
-        if !self.gather(pocket, sum, pieces.len()) {
-            return pieces.into_iter().for_each(|(key, _)| self.set_aside(key));
-        }
-        let (keys, amounts) = pieces.iter().copied().unzip();
-        let split = self.split(pocket, keys, amounts);
-        for (at, (key, amount)) in pieces.into_iter().enumerate() {
-            self.link_payment(
-                key,
-                pocket,
-                Some(Coin { id: EntryId::of_output(split, at), amount }),
-            );
+        if pieces.is_empty() || self.split_and_pay(pocket, pieces, sum) {
+            self.tidy(pocket);
+            self.give_turn(pocket);
         }
     }
 
-    /// Merges until one split can make so many pieces of that sum. False if none can now.
-    pub(super) fn gather(&mut self, pocket: Pocket, sum: u64, pieces: usize) -> bool {
-        let is_covered = |coins: &[Coin]| coins.iter().map(|it| it.amount).sum::<u64>() >= sum;
-        while !is_covered(&self.purse(pocket).largest()) && self.purse(pocket).largest().len() > 1 {
-            self.split(pocket, Vec::new(), Vec::new());
-        }
-        let coins = self.purse(pocket).largest();
-        is_covered(&coins) && !(self.setbacks.lacks_entry_room && coins.len() <= pieces)
-    }
-
-    /// Spends the pocket's largest entries into these amounts for those ids, and the change.
-    pub(super) fn split(
-        &mut self,
-        pocket: Pocket,
-        keys: Vec<IdHash>,
-        mut amounts: Vec<u64>,
-    ) -> headwater_format::TransferId {
-        let coins = self.purse(pocket).largest();
-        let change = coins.iter().map(|it| it.amount).sum::<u64>() - amounts.iter().sum::<u64>();
-        amounts.extend((change > 0).then_some(change));
-        let Pocket { address, asset } = pocket;
-        let outputs =
-            amounts.into_iter().map(|amount| Entry { amount, address, asset }.into()).collect();
-        self.counts.merges += u64::from(keys.is_empty());
-        let body = Body::new(coins.iter().map(|it| it.id).collect(), outputs);
-        self.launch(pocket, &coins, body, Purpose::Splits(keys))
-    }
-
-    fn link_payment(&mut self, key: IdHash, pocket: Pocket, coin: Option<Coin>) {
+    pub(super) fn link_payment(&mut self, key: IdHash, pocket: Pocket, coin: Option<Coin>) {
         let task = &self.open[&key].task;
         assert_rule(self.doubt(task.created_at_ms).is_none(), "no id is paid that may have ended");
         let order = task.order.as_ref().expect("only orders queue");
         let valid_until = task.valid_until.filter(|_| !mutant("wallet-pays-late"));
         let (takes, valid_from) = (order.takes.as_deref().copied(), order.first_height());
-        let body =
-            self.link(pocket.address, Note::Paid(key).bytes(), (takes, coin), order.outputs());
-        self.amend(key, |open| open.line = Line::Signed);
+        let body = self.link(
+            pocket.address,
+            Note::Paid(key).bytes(),
+            (takes, coin.as_slice()),
+            order.outputs(),
+        );
+        self.note_signed(key);
         self.launch(
             pocket,
             coin.as_slice(),
@@ -213,11 +183,15 @@ impl<R: Rows> Engine<R> {
         );
     }
 
+    pub(super) fn note_signed(&mut self, key: IdHash) {
+        self.amend(key, |open| (open.line, open.was_signed) = (Line::Signed, true));
+    }
+
     fn fail(&mut self, key: IdHash, has: u128) {
         if !self.is_command {
             return self.link_unpaid(key, Unpaid::TooLittle);
         }
-        self.amend(key, |open| open.line = Line::Signed);
+        self.amend(key, |open| open.line = Line::SignedUnpaid);
         self.probe(Purpose::Refuses { key, has });
     }
 
@@ -228,7 +202,7 @@ impl<R: Rows> Engine<R> {
             .valid_until
             .filter(|_| why == Unpaid::Expired && !mutant("wallet-expires-on-a-members-word"));
         let note = Note::Unpaid(key, self.verdict(task, why));
-        self.amend(key, |open| open.line = Line::Signed);
+        self.amend(key, |open| open.line = Line::SignedUnpaid);
         let limit = |body: &mut Body| body.valid_from = valid_from.map(|it| it + 1);
         self.launch_link(None, Some(note), Purpose::Ends(key), limit);
     }
@@ -249,7 +223,7 @@ impl<R: Rows> Engine<R> {
     ) {
         let from = from.or(self.memory.book).expect("the book is chosen");
         let note = note.map_or_else(Vec::new, |it| it.bytes());
-        let mut body = self.link(from, note, (None, None), Vec::new());
+        let mut body = self.link(from, note, (None, &[]), Vec::new());
         adjust(&mut body);
         self.launch(Pocket::of_coin(from), &[], body, purpose);
     }
@@ -258,7 +232,7 @@ impl<R: Rows> Engine<R> {
         &self,
         from: Address,
         note: Vec<u8>,
-        (takes, coin): (Option<Offered>, Option<Coin>),
+        (takes, coins): (Option<Offered>, &[Coin]),
         outputs: Vec<Output>,
     ) -> Body {
         assert_rule(self.has_caught_up(), "a link goes only behind a chain that is known whole");
@@ -267,7 +241,8 @@ impl<R: Rows> Engine<R> {
             .flights
             .tip()
             .unwrap_or(self.sources[Source::Book(self.scope(book))].position.last);
-        let inputs = takes.map(|it| it.entry).into_iter().chain(coin.map(|it| it.id)).collect();
+        let inputs =
+            takes.map(|it| it.entry).into_iter().chain(coins.iter().map(|it| it.id)).collect();
         Link::new(book, from, note).taking(takes).into_body(self.head(), last, inputs, outputs)
     }
 

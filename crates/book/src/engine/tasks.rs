@@ -138,7 +138,7 @@ impl<R: Rows> Engine<R> {
             }
             // Its caller was told to try again, so it would now replace something newer.
             _ if SeriesId::read(&task.id).is_some() => {}
-            _ => self.keep(task),
+            _ => self.keep(task, true),
         }
         Ok(())
     }
@@ -235,7 +235,7 @@ impl<R: Rows> Engine<R> {
             return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
-        self.keep(task);
+        self.keep(task, false);
         Ok(Ok(self.report_open(key)))
     }
 
@@ -244,7 +244,7 @@ impl<R: Rows> Engine<R> {
             self.amend(key, |open| open.task.verdict = Some(Unpaid::Cancelled));
             self.effects.tasks.push(self.open[&key].task.clone());
             match self.open[&key].line {
-                Line::Signed => self.setbacks.is_outdated = true,
+                Line::Signed | Line::SignedUnpaid => self.setbacks.is_outdated = true,
                 _ => self.enqueue(key),
             }
         }
@@ -270,7 +270,7 @@ impl<R: Rows> Engine<R> {
             } else if self.has_ended() {
                 let record = self.fail_as_settled(task)?;
                 self.end(key, record)?;
-            } else if line != Line::Signed {
+            } else if !line.is_signed() {
                 let verdict = self.verdict_by_date(&task);
                 self.amend(key, |open| open.task.verdict = verdict);
                 if task.order.is_some_and(|it| it.is_void_at(self.present(it.from))) {

@@ -24,6 +24,8 @@ pub struct Applied {
     /// Whose money it spent.
     pub from: Option<Address>,
     pub withdrawal: Option<u64>,
+    /// It moved money between one owner's addresses, with no order's reference.
+    pub mixes_money: bool,
 }
 
 pub struct Head {
@@ -169,7 +171,13 @@ impl Head {
             let (from, withdrawal) =
                 (debits.first().map(|it| it.address), (count > 0).then_some(withdrawals));
             withdrawals += count;
-            applied.push(Applied { id: body.id(), body, from, withdrawal });
+            let is_moved = |to: &Output| {
+                let is_sibling =
+                    |it: &Debit| it.address != to.address && it.address.owner == to.address.owner;
+                to.reference.is_empty() && debits.iter().any(is_sibling)
+            };
+            let mixes_money = body.outputs.iter().any(is_moved);
+            applied.push(Applied { id: body.id(), body, from, withdrawal, mixes_money });
         }
         applied.iter().for_each(|it| self.keep(it));
         let mut answers = vec![Answer::Unknown; transfers.len()];
@@ -187,7 +195,10 @@ impl Head {
         (answers, applied)
     }
 
-    fn keep(&mut self, &Applied { id, ref body, from, withdrawal: first_withdrawal }: &Applied) {
+    fn keep(
+        &mut self,
+        &Applied { id, ref body, from, withdrawal: first_withdrawal, .. }: &Applied,
+    ) {
         let snapshot = self.saved();
         self.saved_in.insert(id, snapshot);
         self.spent_by.extend(body.inputs.iter().map(|input| (*input, id)));

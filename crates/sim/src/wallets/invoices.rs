@@ -139,6 +139,7 @@ impl Invoices {
 
     pub fn on_round(&mut self, head: &Head, applied: &[Applied]) -> Verdict {
         for transfer in applied {
+            require!(W1, !transfer.mixes_money, "money is moved that nobody ordered moved");
             (0..transfer.body.outputs.len())
                 .try_for_each(|at| self.on_output(head, transfer, at))?;
             let note = transfer.body.link().and_then(|it| Note::read(&it.note));
@@ -159,7 +160,7 @@ impl Invoices {
     fn on_output(
         &mut self,
         head: &Head,
-        &Applied { id: transfer, ref body, from, withdrawal }: &Applied,
+        &Applied { id: transfer, ref body, from, withdrawal, .. }: &Applied,
         at: usize,
     ) -> Verdict {
         let output = &body.outputs[at];

@@ -3,11 +3,14 @@
 
 use headwater_book::*;
 use headwater_format::{
-    Address, Answer, EntryId, Invalid, Refusal as Refused, Rejection, TransferId, hash_of,
+    Address, Answer, EntryId, Invalid, Refusal as Refused, Rejection, TransferId, Unproven, hash_of,
 };
 
 use super::head::Head;
 use super::world::World;
+
+/// A listing that is worth enough ends after so many entries.
+pub const LEAST_LISTED: usize = 130;
 
 impl World {
     /// Whether it does so this time.
@@ -79,20 +82,14 @@ impl World {
             Question::Links { book: of, .. } | Question::Spends { of, .. } => {
                 self.read_archive(of, question)
             }
-            Question::Entries { pocket, is_decisive } => {
-                let mut coins = self.head.entries(pocket);
-                coins.retain(|_| !lies || is_decisive || self.dice.percent(50));
-                if lies && self.dice.percent(30) {
-                    let id = EntryId(hash_of("invented entry", &self.dice.any()).0);
-                    coins.push(Coin { id, amount: self.dice.up_to(u64::MAX) });
-                }
-                Event::Entries(pocket, coins)
+            Question::Entries { pocket, wanted } => {
+                Event::Entries(pocket, Unproven::new(self.listing(wallet, pocket, &wanted, lies)))
             }
             Question::Offers { ticket, offers, .. } => {
                 let open = offers
                     .iter()
                     .filter_map(|it| self.head.offer(it.entry).or(lies.then_some(*it)));
-                Event::Offers { ticket, open: open.collect() }
+                Event::Offers { ticket, open: Unproven::new(open.collect()) }
             }
             Question::Clock => Event::Clock { time_ms: self.head.time_ms(newest) },
             Question::Payouts { snapshot, accounts } => {
@@ -102,6 +99,29 @@ impl World {
                 Event::Payouts(header.map(|it| (it.1, self.head.paid_out.min(it.1))))
             }
         }
+    }
+
+    fn listing(&mut self, wallet: usize, pocket: Pocket, wanted: &Wanted, lies: bool) -> Listing {
+        let mut coins = self.head.entries(pocket);
+        coins.retain(|_| !lies || wanted.is_decisive || self.dice.percent(50));
+        if lies && self.dice.percent(30) {
+            let id = EntryId(hash_of("invented entry", &self.dice.any()).0);
+            let (amount, other) = (self.dice.up_to(u64::MAX), pocket.address.number ^ 1);
+            match id.0[0] % 2 {
+                0 => coins.push(Coin { id, amount }),
+                // The same key signs for these.
+                _ => coins.extend(self.head.coins(pocket.address.sub_account(other))),
+            }
+        }
+        let padding = &self.wallets[wallet].padding;
+        let teller = usize::from(!padding.is_empty() && wanted.passed_over.contains(&0));
+        coins.extend(padding.iter().filter(|_| teller == 0));
+        let (all, mut worth, mut count) = (coins.len(), 0, 0);
+        while count < all && (count < LEAST_LISTED || worth < wanted.enough) {
+            (worth, count) = (worth + u128::from(coins[count].amount), count + 1);
+        }
+        let coins = coins.into_iter().take(count).collect();
+        Listing { coins, has_more: count < all, teller, is_in_use: teller == 0 }
     }
 
     fn read_archive(&mut self, of: Scope, question: Question) -> Event {

@@ -2,6 +2,7 @@
 
 use headwater_book::*;
 
+use super::members::LEAST_LISTED;
 use super::world::{SECOND_US, World};
 use crate::Verdict;
 
@@ -70,7 +71,12 @@ impl World {
         for address in addresses {
             let has = u128::from(self.head.balance(address));
             let said = self.engine(wallet).funds(address).available;
-            require!(W2, said == Some(has), "an address has {has}, and is said to have {said:?}");
+            let is_cut_short = said.is_none() && self.head.coins(address).len() > LEAST_LISTED;
+            require!(
+                W2,
+                said == Some(has) || is_cut_short,
+                "an address has {has}, and is said to have {said:?}"
+            );
         }
         Ok(())
     }

@@ -4,6 +4,8 @@ mod adopters;
 mod crowds;
 mod endings;
 mod firsts;
+mod funds;
+mod listings;
 mod market;
 mod payouts;
 mod reuses;

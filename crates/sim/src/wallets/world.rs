@@ -80,6 +80,8 @@ pub struct Wallet {
     /// Its member lies.
     pub is_lied_to: bool,
     pub has_heard_lies: bool,
+    /// What the member in use adds to each listing. Another member does not.
+    pub padding: Vec<Coin>,
     /// In this run: what it was denied of history, and whether it has got to pay.
     pub denied: Gaps,
     pub has_paid: bool,
@@ -443,7 +445,7 @@ impl World {
     fn note(&mut self, wallet: usize, notice: Notice) {
         self.trace(|| format!("wallet {wallet}: {notice:?}"));
         self.paths.reach(match notice {
-            Notice::CaughtUp | Notice::LongRead(_) => return,
+            Notice::CaughtUp | Notice::LongRead(_) | Notice::DisputedListing => return,
             Notice::OtherSpender(_) => "wallet: another spender took its entries",
             Notice::OtherWriter { .. } => "wallet: another writer took its tip",
             Notice::Barred(Bar::Key(_)) => "wallet: its key has been replaced",

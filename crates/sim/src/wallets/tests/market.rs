@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use headwater_book::*;
 use headwater_format::{
     Address, Answer, Asset, Entry, Link, Offer, Offered, Price, Rejection, Transfer, TransferId,
+    Unproven,
 };
 use headwater_mutants::with_mutant;
 
@@ -156,13 +157,16 @@ impl Market {
             Question::Spends { of, first, .. } => {
                 Event::Spends(spends(head, of.account, first, saved, 500))
             }
-            Question::Entries { pocket, .. } => Event::Entries(pocket, head.entries(pocket)),
+            Question::Entries { pocket, .. } => {
+                let coins = head.entries(pocket).into_iter().collect();
+                Event::Entries(pocket, Unproven::new(Listing { coins, ..Listing::default() }))
+            }
             Question::Offers { ticket, offers, .. } if lies => {
-                Event::Offers { ticket, open: offers }
+                Event::Offers { ticket, open: Unproven::new(offers) }
             }
             Question::Offers { ticket, offers, .. } => Event::Offers {
                 ticket,
-                open: offers.iter().filter_map(|it| head.offer(it.entry)).collect(),
+                open: Unproven::new(offers.iter().filter_map(|it| head.offer(it.entry)).collect()),
             },
             Question::Clock => Event::Clock { time_ms: head.time_ms(saved) },
             Question::Payouts { .. } => Event::Payouts(None),

@@ -1,0 +1,103 @@
+//! The links that make a payment's exact amount, and that merge entries. Their notes are empty.
+
+use headwater_format::{Body, Entry, EntryId, TransferId};
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::flights::Purpose;
+use crate::*;
+
+/// Past this many entries, an address that pays is merged even if no payment needs that.
+const MAX_ENTRIES: usize = 1024;
+
+#[derive(PartialEq, Eq)]
+pub enum Gathered {
+    Enough,
+    /// More can be merged once some of the pocket's transfers are saved.
+    NotYet,
+    /// No split can be made in this block.
+    Stuck,
+}
+
+impl<R: Rows> Engine<R> {
+    /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The links
+    /// follow the split at once, and the head saves them all in one round. False if the orders stay
+    /// where they are, as merges must be saved first.
+    pub(super) fn split_and_pay(
+        &mut self,
+        pocket: Pocket,
+        pieces: Vec<(IdHash, u64)>,
+        sum: u64,
+    ) -> bool {
+        match self.gather(pocket, sum, pieces.len()) {
+            Gathered::NotYet => return false,
+            Gathered::Stuck => pieces.into_iter().for_each(|(key, _)| self.set_aside(key, true)),
+            Gathered::Enough => {
+                let (keys, amounts) = pieces.iter().copied().unzip();
+                let split = self.split(pocket, keys, amounts);
+                for (at, (key, amount)) in pieces.into_iter().enumerate() {
+                    let coin = Coin { id: EntryId::of_output(split, at), amount };
+                    self.link_payment(key, pocket, Some(coin));
+                }
+            }
+        }
+        true
+    }
+
+    /// Merges until one split can make so many pieces of that sum.
+    pub(super) fn gather(&mut self, pocket: Pocket, sum: u64, pieces: usize) -> Gathered {
+        loop {
+            let coins = self.purse(pocket).largest();
+            if coins.iter().map(|it| it.amount).sum::<u64>() >= sum {
+                let lacks_room = self.setbacks.lacks_entry_room && coins.len() <= pieces;
+                return if lacks_room { Gathered::Stuck } else { Gathered::Enough };
+            } else if coins.len() <= 1 {
+                return Gathered::Stuck;
+            } else if !self.merge(pocket) {
+                return Gathered::NotYet;
+            }
+        }
+    }
+
+    /// False if enough of its merges are on their way.
+    pub(super) fn merge(&mut self, pocket: Pocket) -> bool {
+        let may_merge = self.purse(pocket).may_merge() || mutant("wallet-merges-all-at-once");
+        if may_merge {
+            self.split(pocket, Vec::new(), Vec::new());
+        }
+        may_merge
+    }
+
+    /// After a payment. None waits for this.
+    pub(super) fn tidy(&mut self, pocket: Pocket) {
+        let purse = self.purse(pocket);
+        if purse.entries() > if purse.has_more { 1 } else { MAX_ENTRIES } {
+            self.merge(pocket);
+        }
+        let purse = self.purse(pocket);
+        if purse.has_more && purse.entries() <= MAX_ENTRIES && !purse.is_asked() {
+            self.want_listing(pocket, self.next_listing());
+        }
+    }
+
+    /// Spends the pocket's largest entries into these amounts for those ids, and the change.
+    pub(super) fn split(
+        &mut self,
+        pocket: Pocket,
+        keys: Vec<IdHash>,
+        mut amounts: Vec<u64>,
+    ) -> TransferId {
+        let coins = self.purse(pocket).largest();
+        let change = coins.iter().map(|it| it.amount).sum::<u64>() - amounts.iter().sum::<u64>();
+        amounts.extend((change > 0).then_some(change));
+        let Pocket { address, asset } = pocket;
+        let outputs =
+            amounts.into_iter().map(|amount| Entry { amount, address, asset }.into()).collect();
+        self.counts.merges += u64::from(keys.is_empty());
+        let body = match mutant("wallet-splits-with-no-link") {
+            true => Body::new(coins.iter().map(|it| it.id).collect(), outputs),
+            false => self.link(address, Vec::new(), (None, &coins), outputs),
+        };
+        self.launch(pocket, &coins, body, Purpose::Splits(keys))
+    }
+}

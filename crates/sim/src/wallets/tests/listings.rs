@@ -1,0 +1,67 @@
+//! Listings of entries that are false, or very long.
+
+use super::*;
+
+/// The member lists a customer's 5,000 as the account's, which has 1,000.
+fn pay_on_a_padded_listing(seed: u64, amount: u64) -> Verdict<Reply> {
+    let mut world = World::scripted(seed, true)?;
+    let customer = world.address(MAIN).sub_account(8);
+    world.fund_now(customer, 5000)?;
+    world.serve(0)?;
+    world.wallets[0].padding = world.head.coins(customer);
+    world.invoice("rent", amount);
+    world.await_final(0..1, vec!["rent".into()])?;
+    assert_eq!(world.head.balance(customer), 5000);
+    world.send(0, "rent", MAIN)
+}
+
+#[test]
+fn an_order_takes_no_money_that_a_liar_lists_from_another_address() {
+    let story = |seed| pay_on_a_padded_listing(seed, 4000);
+    assert_needs("wallet-splits-with-no-link", Promise::W1, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_member_that_invents_money_keeps_no_order_waiting() {
+    let story = |seed| pay_on_a_padded_listing(seed, 5);
+    assert_needs("wallet-asks-a-liar-again", Promise::W3, story, is_saved);
+}
+
+#[test]
+fn a_link_with_no_note_that_takes_money_raises_the_alarm() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.serve(0)?;
+    let book = world.address(MAIN);
+    for (to, conflicts) in [(book, 0), (outsider("thief"), 1)] {
+        let (coin, last) = (world.head.coins(book)[0], world.head.record(book).last);
+        let outputs = vec![Output::new(coin.amount, to)];
+        let body = Link::new(book, book, Vec::new()).into_body(
+            world.head.id,
+            last,
+            vec![coin.id],
+            outputs,
+        );
+        assert!(world.run_now(&witnessed(body, [owner()]))?);
+        world.wait(2)?;
+        assert_eq!(world.engine(0).summary().counts.conflicts, conflicts);
+    }
+    Ok(())
+}
+
+#[test]
+fn very_many_entries_are_merged_a_part_at_a_time() {
+    let signed_at_once = || {
+        let mut world = World::scripted(0, true).unwrap();
+        (0..130_000).for_each(|_| world.deposit(world.address(MAIN), 1));
+        world.serve(0).unwrap();
+        world.invoice("rent", 130_000);
+        world.invoices.all.get_mut("rent").unwrap().created_at_ms = None;
+        world.stalled_until_us = world.agenda.now_us() + 6 * SECOND_US;
+        assert!(is_pending(&world.pay(0, "rent", MAIN).unwrap()));
+        let merges = world.engine(0).summary().counts.merges;
+        assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+        merges
+    };
+    assert!(signed_at_once() <= 512);
+    assert!(with_mutant("wallet-merges-all-at-once", signed_at_once) > Some(1000));
+}
