@@ -47,7 +47,8 @@ pub struct Config {
     pub seed: u64,
     /// The cache may have lost endings that callers were told.
     pub may_have_forgotten: bool,
-    /// A thief's links and strangers' sweeps, which then put no id in doubt.
+    /// A thief's links and memos, and strangers' sweeps. They then put no id in doubt, bar nothing,
+    /// vouch for nothing, and give way to any other ending. An id that they ended stays ended.
     pub disowned: Vec<TransferId>,
 }
 
@@ -271,6 +272,8 @@ pub enum Notice {
     OtherWriter {
         snapshot: u64,
     },
+    /// This transfer pays under an id that has another ending.
+    SecondPayment(TransferId),
     Barred(Bar),
     /// See [`Spends::is_far_behind`].
     LongRead(Address),
@@ -311,7 +314,8 @@ pub struct Counts {
     pub saved: u64,
     pub cancelled: u64,
     pub failed: u64,
-    /// Times that another spender took the wallet's entries, or another writer its tip.
+    /// Times that another spender took the wallet's entries, another writer its tip, or either paid an
+    /// id that had ended.
     pub conflicts: u64,
     pub merges: u64,
     pub corrected: u64,

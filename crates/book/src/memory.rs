@@ -2,6 +2,7 @@
 //! it is never ahead of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId, TransferId};
@@ -9,6 +10,20 @@ use headwater_format::{Address, HeadId, TransferId};
 use crate::old::Memos;
 use crate::payouts::Payouts;
 use crate::{IdHash, Scope, Source, Vouches, short_hash};
+
+/// Bounds what a thief could have a wallet keep. A wallet that then misses its own vouches again.
+const MAX_VOUCHES: usize = 64;
+
+/// Reads a list that rows of release 0.8.0 end without.
+pub(crate) fn empty_at_the_end<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(Vec::new()),
+        _ => Vec::deserialize_reader(&mut io::Read::chain(&first[..], reader)),
+    }
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memory {
@@ -51,7 +66,7 @@ pub(crate) struct Position {
 pub(crate) struct Spot {
     /// A hash, as every record has one.
     pub source: [u8; 12],
-    snapshot: u64,
+    pub snapshot: u64,
     /// Among its book's links in that snapshot.
     index: u32,
 }
@@ -92,12 +107,12 @@ pub(crate) struct Progress {
     pub adopted_through: u64,
     /// An adoption takes in all of it that has been read.
     pub is_covered: bool,
-    /// What its adoptions vouch for between them.
-    pub vouched: Vouches,
+    /// What the adoptions that release 0.8.0 has read vouch for. It did not note which said what.
+    pub unnamed_vouches: Vouches,
     /// The account whose former address it is: by the file or journal, and by an adoption.
     pub listed_heir: Option<Address>,
     pub heir: Option<Address>,
-    /// The snapshot in which a book of its own head first named an heir, and whether one had adopted it
+    /// The snapshot in which a book of its own head named that heir, and whether one had adopted it
     /// as an account before that.
     pub replaced_in: Option<u64>,
     pub was_account: bool,
@@ -124,12 +139,22 @@ pub(crate) struct Progress {
     /// Only for memos: this journal has spent all that the address had under an older wallet.
     pub is_swept: bool,
     pub memos: Memos,
+    /// Its newest adoptions, each with what it vouches for.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub vouches: Vec<(TransferId, Vouches)>,
 }
 
 impl Progress {
     pub fn new(source: Source) -> Self {
         let spot = Spot { source: short_hash("wallet source", &source), ..Spot::default() };
         Self { spot, ..Self::default() }
+    }
+
+    pub fn note_vouches(&mut self, link: TransferId, vouches: Vouches) {
+        if !self.vouches.contains(&(link, vouches)) {
+            self.vouches.push((link, vouches));
+            self.vouches.drain(..self.vouches.len().saturating_sub(MAX_VOUCHES));
+        }
     }
 
     pub fn note_intake(&mut self, by: Scope, new: Intake) {

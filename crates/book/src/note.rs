@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, Hash, TransferId, decode, encode, hash_of};
+use headwater_mutants::mutant;
 
 use crate::{IdHash, Scope, Unpaid};
 
@@ -71,6 +72,17 @@ impl Note {
         match Self::listed(bytes) {
             Some(_) => Some(Self::List),
             None => decode(bytes).ok().filter(|it| *it != Self::List),
+        }
+    }
+
+    /// Whether it names an address that no account can have. It then counts as empty.
+    pub(crate) fn names_no_account(&self) -> bool {
+        let is_impossible = |it: &Address| it.is_sub_account() || it.has_small_order_key();
+        match self {
+            _ if mutant("wallet-follows-any-address") => false,
+            Self::Memos { of, heir, .. } => heir.iter().chain([&of.account]).any(is_impossible),
+            Self::Book { of, .. } => is_impossible(&of.account),
+            _ => false,
         }
     }
 

@@ -8,6 +8,9 @@ use crate::memory::Spot;
 use crate::old::LATE_RANK;
 use crate::{Order, SeriesId};
 
+/// Bounds what a thief could have a wallet keep of one id.
+const MAX_OTHER_PAYMENTS: usize = 8;
+
 /// Stands for a payment id in the book.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -85,7 +88,7 @@ pub struct Record {
     /// When it was read, the wallet lacked history up to this time, which may have an earlier ending.
     pub(crate) doubted_until_ms: Option<u64>,
     pub(crate) spot: Spot,
-    /// Until it is confirmed: the other endings of its id, at most one from each source.
+    /// Its id's other payments. Until it is confirmed, also the first other ending from each source.
     pub(crate) rivals: Vec<Record>,
     /// It is known to be its id's own, so it is told with no date.
     pub(crate) is_confirmed: bool,
@@ -126,7 +129,25 @@ impl Record {
     }
 
     pub(crate) fn confirmed(self) -> Self {
-        Self { doubted_until_ms: None, rivals: Vec::new(), is_confirmed: true, ..self }
+        let rivals = self.other_payments().cloned().collect();
+        Self { doubted_until_ms: None, rivals, is_confirmed: true, ..self }
+    }
+
+    pub(crate) fn other_payments(&self) -> impl Iterator<Item = &Self> {
+        let all = self.rivals.iter().filter(|it| it.is_paid() && it.ending != self.ending);
+        all.take(MAX_OTHER_PAYMENTS)
+    }
+
+    pub(crate) fn transfer(&self) -> Option<TransferId> {
+        match self.ending {
+            Ending::Saved(transfer) => Some(transfer),
+            Ending::Unpaid(_) => None,
+        }
+    }
+
+    /// Whether callers may have been told it, and it is not `stopped`, which alone can change.
+    pub(crate) fn is_for_good(&self) -> bool {
+        self.is_confirmed && !self.is_stopped() && !mutant("wallet-takes-back-an-ending")
     }
 
     /// Whether it has done what `order` asks, from any account.
@@ -177,7 +198,7 @@ impl Record {
                 .into_iter()
                 .fold(Self { origin: other.origin, ..self }, Self::joined_with);
         }
-        let is_displaced = other.precedes(&self);
+        let is_displaced = other.precedes(&self) && (!self.is_for_good() || other.is_for_good());
         let (mut kept, mut other) = if is_displaced { (other, self) } else { (self, other) };
         kept.id = kept.id.or(other.id.take());
         if kept.ending == other.ending {
@@ -190,14 +211,19 @@ impl Record {
             }
             kept.is_confirmed |= other.is_confirmed;
         }
-        if !kept.is_confirmed {
-            match rivals.iter_mut().find(|it| it.spot.source == other.spot.source) {
-                _ if is_same => {}
-                Some(rival) if other.spot < rival.spot => *rival = other,
-                Some(_) => {}
-                None => rivals.push(other),
-            }
-            kept.rivals = rivals;
+        let has_room = rivals.iter().filter(|it| it.is_paid()).count() < MAX_OTHER_PAYMENTS;
+        let is_alike =
+            |it: &&mut Self| it.spot.source == other.spot.source && it.is_paid() == other.is_paid();
+        match rivals.iter_mut().find(is_alike) {
+            _ if is_same => {}
+            _ if other.is_paid() && has_room => rivals.push(other),
+            Some(rival) if other.spot < rival.spot => *rival = other,
+            Some(_) => {}
+            None => rivals.push(other),
+        }
+        kept.rivals = rivals;
+        if kept.is_confirmed {
+            return kept.confirmed();
         }
         // A memo that lost to a link may still come before the memo that has displaced it.
         let is_first = |it: &Self| it.memo_order().is_some_and(|it| Some(it) < kept.memo_order());

@@ -79,6 +79,10 @@ pub struct Report {
     /// The earlier head in which it ended. Its transfer, snapshot and payout are that head's.
     pub head: Option<HeadId>,
     pub state: State,
+    /// Only a note calls the order's address a former one, so it stands for no account.
+    pub is_unlisted: bool,
+    /// Transfers that have paid under this id besides its ending, as a thief's can.
+    pub other_payments: Vec<TransferId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -140,7 +144,8 @@ pub enum Bar {
     /// wallet does not list it.
     UnlistedFormer(Address, TransferId),
     /// Only for a command: this address's memos show a service, which may have other accounts.
-    Served(Address),
+    /// It names the memo if that came after a sweep away, and so may be a thief's.
+    Served(Address, Option<TransferId>),
 }
 
 /// None of these ends an id.
@@ -200,7 +205,12 @@ impl Action {
         };
         let earlier = report.former.and_then(|former| self.order_at(former));
         let has_its_output = earlier.iter().chain([order]).any(|it| it.output == first.output);
-        match has_its_output && order.from == first.from && order.takes == first.takes {
+        // Whoever had that address, this order's own payee has the money.
+        let may_be_former = report.is_unlisted && order.from.number == first.from.number;
+        match has_its_output
+            && (order.from == first.from || may_be_former)
+            && order.takes == first.takes
+        {
             true => Ok(report),
             false => Err(Refusal::Conflict(first.clone().into())),
         }

@@ -275,6 +275,10 @@ fn report(notice: Notice, outlets: &Outlets) {
         Notice::OtherWriter { snapshot } => {
             warn!(snapshot, "another holder of this wallet's keys has written into its book")
         }
+        Notice::SecondPayment(transfer) => error!(
+            %transfer,
+            "this transfer pays under an id that has another ending: a key may be stolen, and a payee paid twice"
+        ),
         Notice::Barred(bar) => error!("{}", explain_bar(bar)),
         Notice::LongRead(account) => error!(%account, "{LONG_READ}"),
         Notice::HistoryGone { until_ms } => warn!(

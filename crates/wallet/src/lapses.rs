@@ -22,6 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Ends when the core does.
 pub async fn take_back_all(service: &ServiceState) -> Option<()> {
+    tokio::select! {
+        ended = take_back_in_each_block(service) => ended,
+        ended = crate::former_offers::warn_of_all(service) => ended,
+    }
+}
+
+async fn take_back_in_each_block(service: &ServiceState) -> Option<()> {
     let mut done_at = None;
     loop {
         sleep(INTERVAL).await;

@@ -12,6 +12,7 @@ mod core;
 mod cursors;
 mod doubled;
 mod ended;
+mod former_offers;
 mod incoming;
 mod init;
 mod journal;

@@ -13,8 +13,9 @@ use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_
 use crate::{Time, Verifier};
 
 const MAX_ID_CHARS: usize = 128;
-pub const STOPPED: &str = "this id will not be paid from now on, but history that is gone may have \
-     paid it: look it up in a statement from an archive, and use a new id only if it is unpaid";
+pub const STOPPED: &str = "this id will not be paid from now on, but it may have been paid, in history that is gone \
+     or from an address that the wallet does not list: look it up in a statement from an archive, \
+     and use a new id only if it is unpaid";
 
 pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
      which only the main ledger can show: add --ledger";
@@ -76,6 +77,8 @@ pub struct PaymentJson {
     transfer: Option<TransferId>,
     snapshot: Option<u64>,
     payout: Option<PayoutJson>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    other_payments: Vec<TransferId>,
     /// Why it failed, or the head's latest refusal while it is pending.
     code: Option<&'static str>,
     message: String,
@@ -94,11 +97,14 @@ struct PayoutJson {
 impl PaymentJson {
     pub fn new(
         id: Option<String>,
-        Report { order, former, head: earlier, state }: &Report,
+        Report { order, former, head: earlier, state, other_payments, .. }: &Report,
         verifier: &Verifier,
     ) -> Result<Self, ApiError> {
         let (earlier_head, head) = (*earlier, verifier.head());
-        let (status, code, message) = describe(state);
+        let (status, code, mut message) = describe(state);
+        if !other_payments.is_empty() {
+            message += ". But another holder of the keys has paid under this id: see `other_payments` before you pay again";
+        }
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
                 (Some(transfer), snapshot, payout)
@@ -140,6 +146,7 @@ impl PaymentJson {
                 });
                 PayoutJson { number, place, entry, is_final }
             }),
+            other_payments: other_payments.clone(),
             code,
             message,
         })
@@ -242,13 +249,18 @@ pub(crate) fn explain_bar(bar: Bar) -> String {
              `headwater rekey --book`, with this wallet's"
         ),
         Bar::Moved(to) => format!(
-            "an account was swept to {to}, which has its ids now: pay from there, under the same id"
+            "an account was swept to {to}, which has its ids now: pay from there, under the same id. \
+             If the account has come back since, list that address as `former` (--former)"
         ),
         Bar::UnlistedFormer(from, sweep) => format!(
             "{from} was swept to one of these accounts, and may have paid its ids: list it as `former` \
-             (--former). If it is a stranger's, a service can list {sweep} under `disowned`"
+             (--former). If it is a stranger's, list {sweep} under `disowned` (--disowned)"
         ),
-        Bar::Served(account) => format!(
+        Bar::Served(account, Some(memo)) => format!(
+            "{}. If {memo} is a thief's transfer, add --disowned with it",
+            explain_bar(Bar::Served(account, None))
+        ),
+        Bar::Served(account, None) => format!(
             "a wallet service has used {account}, and may have paid this id from another account: \
              pay through the service, under the same id"
         ),

@@ -13,7 +13,7 @@ use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
 /// What a cache can tell a journal that follows it.
 pub struct Coverage {
-    /// Those that it has read in its head.
+    /// Those that its wallet has listed in its head.
     pub addresses: BTreeSet<Address>,
     /// It has their ids up to the settlement.
     pub is_whole: bool,
@@ -28,7 +28,7 @@ impl<R: Rows> Cache<R> {
         let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;
         let has_read_memos =
             sources.iter().next().is_some() && sources.iter().all(|it| has_read(it.1));
-        let scopes = sources.iter().filter_map(|it| it.0.scope());
+        let scopes = sources.iter().filter(|it| it.1.is_listed).filter_map(|it| it.0.scope());
         Ok(Coverage {
             addresses: scopes.filter(|it| it.head == its.head).map(|it| it.account).collect(),
             is_whole: its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay),
@@ -129,7 +129,9 @@ impl<R: Rows> Cache<R> {
             self.set_created_at_ms(task.key, task.created_at_ms.unwrap_or(0))?;
         }
         let (sources, is_whole) = (old.sources()?, old.coverage(settled)?.is_whole);
-        for (source, progress) in sources.iter() {
+        // Only a thief's note names a book or memos of a head that is yet to come.
+        let looks_ahead = |it: Source| is_next_head && it.scope().is_some_and(|of| of.head == head);
+        for (source, progress) in sources.iter().filter(|it| !looks_ahead(it.0)) {
             let mut progress = progress.clone();
             let is_own = matches!(source, Source::Book(it) if it.head == its.head && Some(it.account) == its.book);
             progress.is_listed |= is_own;

@@ -260,9 +260,12 @@ impl<R: Rows> Cache<R> {
 
     /// What [`Self::add`] would keep.
     pub(crate) fn joined(&self, key: IdHash, record: Record) -> io::Result<Record> {
-        // Only a bucket that was not checked can have a bad row.
-        let known = self.get(&record_row(key))?.and_then(|old| parse::<Record>(&old).ok());
-        Ok(known.into_iter().fold(record, |new, known| known.joined_with(new)))
+        Ok(self.known(key)?.into_iter().fold(record, |new, known| known.joined_with(new)))
+    }
+
+    /// As [`Self::record`], for any id. Only a bucket that was not checked can have a bad row.
+    pub(crate) fn known(&self, key: IdHash) -> io::Result<Option<Record>> {
+        Ok(self.get(&record_row(key))?.and_then(|old| parse(&old).ok()))
     }
 
     /// Joins it with what is known of the id, and returns the result.

@@ -21,7 +21,10 @@ const MAX_GENERATIONS: usize = 256;
 pub struct Accounts {
     pub signers: Vec<Signer>,
     places: HashMap<Address, usize>,
+    /// For each former address that an operator has listed, the one that replaced it.
     pub(super) heirs: HashMap<Address, Address>,
+    /// The same by the book's notes, which a thief may have written.
+    pub(super) named_heirs: BTreeMap<Address, BTreeSet<Address>>,
     records: BTreeMap<Address, Proven>,
     /// Those whose records are wanted afresh. `unasked` has them in order, less those of `asked`.
     wanted: BTreeSet<Address>,
@@ -36,7 +39,19 @@ impl Accounts {
         assert!(!signers.is_empty(), "a wallet has an account");
         let places = signers.iter().enumerate().map(|(at, it)| (it.address, at)).collect();
         let (heirs, records, wanted, unasked, asked, refresh, refreshed) = Default::default();
-        Self { signers, places, heirs, records, wanted, unasked, asked, refresh, refreshed }
+        let named_heirs = BTreeMap::new();
+        Self {
+            signers,
+            places,
+            heirs,
+            named_heirs,
+            records,
+            wanted,
+            unasked,
+            asked,
+            refresh,
+            refreshed,
+        }
     }
 
     /// Of an account or a sub-account.
@@ -52,12 +67,6 @@ impl Accounts {
         if self.wanted.insert(account) && !self.asked.contains(&account) {
             self.unasked.push_back(account);
         }
-    }
-
-    /// The first word on it stays, unless the user says otherwise.
-    pub fn note_heir(&mut self, former: Address, heir: Address, is_listed: bool) {
-        let known = self.heirs.entry(former).or_insert(heir);
-        *known = if is_listed { heir } else { *known };
     }
 }
 
@@ -89,8 +98,9 @@ impl<R: Rows> Engine<R> {
         // This head's word is the newest.
         known.sort_by_key(|it| it.0.head == self.memory.head);
         for (Scope { account, .. }, progress) in known {
-            if let Some(heir) = progress.listed_heir.or(progress.heir) {
-                self.accounts.note_heir(account, heir, progress.listed_heir.is_some());
+            self.accounts.heirs.extend(progress.listed_heir.map(|heir| (account, heir)));
+            if let Some(heir) = progress.heir {
+                self.accounts.named_heirs.entry(account).or_default().insert(heir);
             }
         }
     }
@@ -100,7 +110,7 @@ impl<R: Rows> Engine<R> {
         self.accounts.signer(address).is_some()
     }
 
-    /// The address that this one's account has now.
+    /// The address that this one's account has now, by the wallet's file or journal.
     pub fn present(&self, address: Address) -> Address {
         if self.accounts.heirs.is_empty() {
             return address;

@@ -127,7 +127,7 @@ impl<R: Rows> Engine<R> {
     /// Whether memos show that their ids were also paid from elsewhere.
     pub(super) fn bar_in_memos(&self) -> Option<Bar> {
         let vouched = |source| match self.is_adopted(source) {
-            true => self.sources[source].vouched,
+            true => self.vouched(source),
             false => Vouches::default(),
         };
         let has_all = self.books_memos().is_some_and(|it| vouched(it).accounts);
@@ -137,16 +137,26 @@ impl<R: Rows> Engine<R> {
             let is_unknown = |to: &&Address| {
                 self.sources.get(Source::Memos(Scope { head, account: **to })).is_none()
             };
+            let is_unlisted = |to: &&Address| {
+                let progress = self.sources.get(Source::Memos(self.scope(**to)));
+                !progress.is_some_and(|it| it.is_listed || mutant("wallet-lets-a-note-lift-a-move"))
+                    && !self
+                        .sources
+                        .get(Source::Memos(Scope { head, account: **to }))
+                        .is_some_and(|it| it.is_listed)
+            };
             let moved = memos
                 .moved_to
                 .keys()
-                .find(is_unknown)
+                .find(|to| is_unknown(to) || is_unlisted(to))
                 .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
-            let is_served =
-                memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
+            let late_memo = memos.late_services.iter().copied().find(|it| !self.is_disowned(*it));
+            let is_served = (memos.is_served || late_memo.is_some())
+                && self.is_command
+                && !mutant("wallet-command-pays-for-a-service");
             let is_served = is_served || (self.is_command && mutant("wallet-bars-any-command"));
-            let served =
-                (is_served && !(vouched.accounts && has_all)).then_some(Bar::Served(account));
+            let served = (is_served && !(vouched.accounts && has_all))
+                .then_some(Bar::Served(account, late_memo.filter(|_| !memos.is_served)));
             // One sweep can take many transfers.
             let is_stranger = |from: &Address| {
                 memos.swept_in.iter().any(|it| it.1 == *from && self.is_disowned(it.0))
@@ -157,6 +167,15 @@ impl<R: Rows> Engine<R> {
                 .map(|&(sweep, from)| Bar::UnlistedFormer(from, sweep));
             moved.map(|to| Bar::Moved(*to)).or(served).or(unlisted)
         })
+    }
+
+    /// What the adoptions that are not disowned vouch for between them.
+    fn vouched(&self, source: Source) -> Vouches {
+        let progress = &self.sources[source];
+        let counts = |link| !self.is_disowned(link) || mutant("wallet-keeps-disowned-vouches");
+        let has_only_own = progress.adopted_by.values().flatten().all(|it| counts(*it));
+        let unnamed = if has_only_own { progress.unnamed_vouches } else { Vouches::default() };
+        progress.vouches.iter().filter(|it| counts(it.0)).fold(unnamed, |all, it| all.with(it.1))
     }
 
     /// The note that the book lacks for this source.
@@ -176,8 +195,11 @@ impl<R: Rows> Engine<R> {
                 (last != Some(TransferId::default())).then_some(Note::Book { of, last })
             }
             Source::Memos(of) => {
-                let heir = progress.listed_heir;
-                let lacks_heir = heir.is_some() && progress.heir.is_none();
+                let heir = progress.listed_heir.map(|it| self.present(it));
+                let lacks_heir = heir.is_some_and(|it| {
+                    self.owns(it) && it != of.account && it == self.present(of.account)
+                }) && !self.has_true_heir(of);
+                let vouched = self.vouched(source);
                 // A reader who was not shown a sweep away would believe a thief before it could check.
                 let has_moved = !progress.memos.moved_to.is_empty();
                 let is_whole = progress.is_read && !progress.memos.has_skipped && !has_moved;
@@ -186,7 +208,7 @@ impl<R: Rows> Engine<R> {
                     accounts: !self.is_command,
                     formers: progress.gone_until_ms.is_none(),
                 };
-                let knows_more = lacks_heir || progress.vouched.with(vouches) != progress.vouched;
+                let knows_more = lacks_heir || vouched.with(vouches) != vouched;
                 let is_due = !is_adopted || (knows_more && !mutant("wallet-adopts-nothing"));
                 is_due.then_some(Note::Memos { of, heir, digest, vouches })
             }

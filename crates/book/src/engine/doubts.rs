@@ -62,53 +62,14 @@ impl<R: Rows> Engine<R> {
 
     /// Until when history may have an ending before this one, for an id of this date.
     pub(super) fn doubt_of(&self, record: &Record, created_at_ms: Option<u64>) -> Option<u64> {
-        let mut until_ms = record.doubted_until_ms?;
         if self.is_contested(record) {
-            return Some(until_ms);
-        } else if self.knows_all() {
+            return record.doubted_until_ms.or(Some(u64::MAX));
+        }
+        let mut until_ms = record.doubted_until_ms?;
+        if self.knows_all() {
             until_ms = until_ms.min(self.gone_until_ms()?);
         }
         (created_at_ms <= Some(until_ms)).then_some(until_ms)
-    }
-
-    pub(super) fn is_contested(&self, record: &Record) -> bool {
-        record.rivals.iter().any(|it| self.contests(it, record))
-            || (record.head.is_some()
-                && record.doubted_until_ms.is_some()
-                && !self.is_inherited(record))
-    }
-
-    /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an
-    /// address of its own there, which a thief adopts here.
-    pub(super) fn is_inherited(&self, record: &Record) -> bool {
-        let is_root = |source: Source, progress: &Progress| {
-            let Some(Scope { head, account }) = source.scope() else { return false };
-            let here = self.sources.get(Source::Memos(self.scope(account)));
-            head != self.head() && (progress.is_listed || here.is_some_and(|it| it.is_listed))
-        };
-        let is_reached = |(source, _)| self.sources.is_reached(source, is_root, |_| true);
-        self.sources.at(record.spot).is_none_or(is_reached)
-            || mutant("wallet-inherits-from-strangers")
-    }
-
-    /// Whether either ending could be a thief's, whatever the id's date. A link may have come just before
-    /// its book adopted the rival. A memo's payment may have come after a sweep that is gone.
-    pub(super) fn contests(&self, rival: &Record, record: &Record) -> bool {
-        let source_of = |it: &Record| self.sources.at(it.spot).map(|it| it.0);
-        match record.origin {
-            _ if rival.ending == record.ending || record.doubted_until_ms.is_none() => false,
-            Origin::Link { .. } => {
-                rival.is_older_than(record)
-                    && source_of(rival).is_some_and(|it| self.counts(it))
-                    && !mutant("wallet-believes-links-before-an-adoption")
-            }
-            _ => {
-                record.is_paid()
-                    && record.is_timely_memo()
-                    && rival.is_timely_memo()
-                    && source_of(record).is_some_and(|it| self.may_lack_sweep(it))
-            }
-        }
     }
 
     pub(super) fn may_lack_sweep(&self, source: Source) -> bool {

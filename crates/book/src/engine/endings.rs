@@ -2,7 +2,8 @@
 //!
 //! A thief with the book's key can end an id again. So an ending that follows something which this
 //! wallet cannot read, a gap or the last head's settlement, is told only once it is *confirmed*: the id
-//! was created after that, the payment is the caller's very order, or the partner has told it.
+//! was created after that, or the partner has told it. Behind a gap, a payment of the caller's very
+//! order needs neither.
 
 use std::io;
 
@@ -53,6 +54,9 @@ impl<R: Rows> Engine<R> {
         }
         if claim.binds && !record.is_confirmed {
             if let Finding::Failed(order) = &finding {
+                if let (Some(payment), None) = (record.transfer(), self.cache.failure(key)?) {
+                    self.note_second_payment(payment);
+                }
                 self.cache.set_failure(key, order)?;
             } else if let Some(time_ms) = claim.created_at_ms {
                 self.cache.set_created_at_ms(key, time_ms)?;
@@ -106,8 +110,12 @@ impl<R: Rows> Engine<R> {
     fn reply(&self, record: Record, finding: Finding) -> Reply {
         match finding {
             Finding::Shown => Ok(self.report_record(record)),
-            Finding::Failed(order) => Ok(self
-                .report_record(Record { order, ..Record::new(FAILED, None, Origin::Settlement) })),
+            Finding::Failed(order) => {
+                let rivals = [&record].into_iter().chain(&record.rivals).cloned().collect();
+                let failure =
+                    Record { order, rivals, ..Record::new(FAILED, None, Origin::Settlement) };
+                Ok(self.report_record(failure.confirmed()))
+            }
             Finding::NeedsDate(refusal) => Err(refusal),
         }
     }
@@ -118,10 +126,12 @@ impl<R: Rows> Engine<R> {
         let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
         if let Some(at) = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record))
         {
-            record = record.rivals.swap_remove(at);
+            let mut rivals = std::mem::take(&mut record.rivals);
+            std::mem::swap(&mut record, &mut rivals[at]);
+            record.rivals = rivals;
         }
         // Whoever has signed it, the payee has the money.
-        if pays(&record) {
+        if pays(&record) && !self.may_follow_failure(key, &record, claim.created_at_ms)? {
             return Ok((record.confirmed(), Finding::Shown));
         }
         record.doubted_until_ms = self.doubt_of(&record, claim.created_at_ms);
@@ -148,7 +158,7 @@ impl<R: Rows> Engine<R> {
         })
     }
 
-    /// The failure takes the place of an unpaid ending. A payment is kept, for the order that it pays.
+    /// The failure takes the place of an unpaid ending. A payment is kept, and shown beside it.
     fn judge_after_failure(
         &self,
         key: IdHash,
@@ -160,29 +170,9 @@ impl<R: Rows> Engine<R> {
             return Ok((failure.confirmed(), Finding::Shown));
         }
         let finding = match self.cache.failure(key)? {
-            Some(Some(order)) if record.pays(&order) => Finding::Shown,
-            None if record.is_confirmed && claim.order.is_none() => Finding::Shown,
+            _ if record.is_confirmed => Finding::Shown,
             failure => Finding::Failed(failure.flatten().or(claim.order.cloned())),
         };
         Ok((record, finding))
-    }
-
-    /// A rival that was read later may have been in the book before this link, or in the wallet's last head.
-    fn first_ending(&self, record: Record) -> Record {
-        let is_of_last_head = |it: &Record| {
-            record.head.is_none()
-                && it.head.is_some()
-                && (it.ending == record.ending || self.is_inherited(it))
-        };
-        let is_earlier = |it: &Record| {
-            (self.sources.is_before(it.spot, record.spot) || is_of_last_head(it))
-                && !mutant("wallet-keeps-a-late-ending")
-        };
-        let (earlier, rest): (Vec<_>, _) = record.rivals.iter().cloned().partition(is_earlier);
-        let Some(mut first) = earlier.into_iter().reduce(Record::joined_with) else {
-            return record;
-        };
-        first.rivals.extend(rest);
-        self.first_ending(Record { id: record.id, ..first })
     }
 }

@@ -34,7 +34,7 @@ struct Turns {
 }
 
 impl<R: Rows> Engine<R> {
-    /// The account's former addresses, each with the snapshot in which it was given up, if history
+    /// The account's listed former addresses, each with the snapshot in which it was given up, if history
     /// shows that. None until it is known.
     pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
         let turns = self.turns(account).ends;
@@ -50,7 +50,9 @@ impl<R: Rows> Engine<R> {
                     && progress.memos.moved_to.is_empty()
                     && progress.gone_until_ms.is_none()
                     && progress.heir.and_then(memos_of).is_some_and(|it| it.memos.are_none()));
-            let replaced_in = progress.replaced_in.filter(|_| was_in_use);
+            let replaced_in = progress
+                .replaced_in
+                .filter(|_| was_in_use && self.has_true_heir(self.scope(former)));
             Some((
                 former,
                 replaced_in.or(own.map(|it| *it.1).min().max(turns.get(&former).copied())),
@@ -71,7 +73,8 @@ impl<R: Rows> Engine<R> {
         Some(LateSweep { from, last, whole_through, arrived })
     }
 
-    fn formers_of(&self, account: Address) -> BTreeSet<Address> {
+    /// Those that an operator has listed.
+    pub fn formers_of(&self, account: Address) -> BTreeSet<Address> {
         let all = self.accounts.heirs.keys().copied();
         all.filter(|it| *it != account && self.present(*it) == account).collect()
     }

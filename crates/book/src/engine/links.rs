@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 use smallvec::SmallVec;
 
 use super::reading::{Adoption, Frame};
+use super::rivals::DISOWNED_TURN;
 use super::suspicions::pocket_split_by;
 use super::{Engine, Stage};
 use crate::memory::{Position, Progress};
@@ -124,7 +125,12 @@ impl<R: Rows> Engine<R> {
         if !frame.is_retry && (progress.is_read || is_past || frame.adoption.is_some_and(is_goal)) {
             frame.is_done = true;
         } else if let Some((id, link)) = frame.links.front() {
-            let adopted = adopted_by(book, *id, link).filter(|_| !frame.has_descended);
+            // A book of a head that has settled cannot speak for this one.
+            let looks_ahead = |it: Source| {
+                is_elsewhere && it.scope().is_some_and(|of| of.head == self.memory.head)
+            };
+            let adopted =
+                adopted_by(book, *id, link).filter(|it| !frame.has_descended && !looks_ahead(it.0));
             frame.has_descended = adopted.is_some();
             match adopted {
                 Some((adopted, adoption)) => self.descend(adopted, adoption),
@@ -229,6 +235,8 @@ impl<R: Rows> Engine<R> {
         if ending != Ending::Unpaid(Unpaid::Stopped) {
             progress.turn = turn;
         }
+        // Any other ending of its id then comes first.
+        let turn = if self.is_disowned(id) { DISOWNED_TURN } else { turn };
         let is_list = body.view().makes_list();
         let count = if mutant("wallet-reads-one-of-a-list") { 1 } else { keys.len() };
         for (at, key) in keys.into_iter().enumerate().take(count) {
@@ -256,6 +264,7 @@ fn adopted_by(by: Scope, id: TransferId, link: &SavedLink) -> Option<(Source, Ad
     let bytes = &link.body.link()?.note;
     let note = Note::read(bytes);
     let source = match note {
+        Some(note) if note.names_no_account() => return None,
         Some(Note::Book { of, .. }) => Source::Book(of),
         Some(Note::Memos { of, .. }) => Source::Memos(of),
         None if !bytes.is_empty() => Source::Unknown(id),

@@ -87,7 +87,9 @@ impl<R: Rows> Engine<R> {
         (progress.is_read, progress.memos.is_unchecked) = (true, false);
         if is_adopted {
             // An adopter with the key has spent all that was left, and this reading has passed that.
-            if progress.was_account || matches!(note, Some(Note::Memos { heir: None, .. })) {
+            let had_key =
+                progress.was_account || matches!(note, Some(Note::Memos { heir: None, .. }));
+            if had_key && progress.listed_heir.is_none() {
                 progress.memos.change_fates(Fate::Unknown, Fate::Over);
             }
             progress

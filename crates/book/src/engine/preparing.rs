@@ -67,7 +67,7 @@ impl<R: Rows> Engine<R> {
                     | Bar::OpenBook(_)
                     | Bar::Moved(_)
                     | Bar::UnlistedFormer(..)
-                    | Bar::Served(_)
+                    | Bar::Served(..)
             )
         );
         self.stage == Stage::Ready && self.has_caught_up() && !is_elsewhere
@@ -144,7 +144,7 @@ impl<R: Rows> Engine<R> {
             // Another wallet may have adopted what this one does not list.
             let bar = self.preparation.bar;
             let is_of_memos =
-                matches!(bar, Some(Bar::Moved(_) | Bar::UnlistedFormer(..) | Bar::Served(_)));
+                matches!(bar, Some(Bar::Moved(_) | Bar::UnlistedFormer(..) | Bar::Served(..)));
             if is_of_memos && self.bar_in_memos() != bar && !mutant("wallet-stays-barred") {
                 self.prepare_again();
             }

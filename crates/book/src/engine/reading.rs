@@ -207,23 +207,13 @@ impl<R: Rows> Engine<R> {
         let last = if let Some(Note::Book { last, .. }) = note { last } else { None };
         progress.is_covered |= last.is_none_or(|it| it == progress.position.last);
         progress.note_intake(by, Intake { spot, through, last });
-        if let Some(Note::Memos { vouches, .. }) = note.filter(|_| !is_disowned) {
+        if let Some(Note::Memos { vouches, .. }) = note {
             let trusts = mutant("wallet-trusts-any-adopter");
-            progress.vouched = progress.vouched.with(if trusts { Vouches::ALL } else { vouches });
+            progress.note_vouches(link, if trusts { Vouches::ALL } else { vouches });
         }
         let (gone, adopted_ms, is_listed) =
             (progress.gone_until_ms, progress.adopted_ms, progress.is_listed);
-        if let Some(Note::Memos { of, heir, .. }) = note
-            && of.head == by.head
-            && progress.replaced_in.is_none()
-        {
-            progress.replaced_in = heir.map(|_| snapshot);
-            progress.was_account |= heir.is_none();
-        }
-        if let Some(Note::Memos { of, heir: Some(heir), .. }) = note {
-            progress.heir.get_or_insert(heir);
-            self.accounts.note_heir(of.account, heir, false);
-        }
+        self.note_heir(adoption);
         if gone == Some(u64::MAX) || is_unread || (is_here && matches!(source, Source::Memos(_))) {
             self.set_gone(source, gone.map(|it| it.min(adopted_ms.unwrap_or(time_ms))));
         }
@@ -331,6 +321,7 @@ impl<R: Rows> Engine<R> {
             _ if self.knows_all() => self.gone_until_ms(),
             _ => Some(u64::MAX),
         };
+        self.look_for_second_payment(key, &record)?;
         // It may yet give way to one that is read later.
         if !self.knows_all() {
             let record = self.cache.add(key, record)?;

@@ -18,12 +18,14 @@ impl<R: Rows> Engine<R> {
     fn report(&self, order: Option<Order>, state: State) -> Report {
         let former = order.as_ref().map(|it| it.from).filter(|it| self.present(*it) != *it);
         let order = order.map(|order| Order { from: self.present(order.from), ..order });
-        Report { order, former, head: None, state }
+        Report { order, former, head: None, state, is_unlisted: false, other_payments: Vec::new() }
     }
 
     pub(super) fn report_record(&self, record: Record) -> Report {
         let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some()
             || self.is_contested(&record);
+        let other_payments =
+            record.other_payments().filter_map(Record::transfer).filter(|_| !is_in_doubt).collect();
         let record = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
             true => Record {
                 ending: Ending::Unpaid(Unpaid::Stopped),
@@ -35,7 +37,13 @@ impl<R: Rows> Engine<R> {
         };
         let Record { ending, snapshot, .. } = record;
         let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
-        Report { head: record.head, ..self.report(record.order, state) }
+        let is_unlisted = record.order.as_ref().is_some_and(|it| self.is_unlisted(it.from));
+        Report {
+            head: record.head,
+            is_unlisted,
+            other_payments,
+            ..self.report(record.order, state)
+        }
     }
 
     pub(super) fn report_open(&self, key: IdHash) -> Report {

@@ -58,16 +58,36 @@ impl<R: Rows> Engine<R> {
         self.may_have_failed_before(task.created_at_ms).then_some(Unpaid::Settled).or(task.verdict)
     }
 
-    /// Whether this is an ending of this head, for an id that had failed in the one before. Its date
-    /// shows that, or that head's journal.
+    /// Whether a caller may have been told that the id of this payment had failed in the head before.
+    pub(super) fn may_follow_failure(
+        &self,
+        key: IdHash,
+        payment: &Record,
+        created_at_ms: Option<u64>,
+    ) -> io::Result<bool> {
+        if self.memory.earlier_settled_ms == 0
+            || (payment.head.is_some() && !self.may_be_strangers(payment))
+            || payment.is_confirmed
+            || mutant("wallet-lets-a-payment-undo-a-failure")
+        {
+            return Ok(false);
+        }
+        let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
+        Ok((payment.head.is_none() && self.may_have_failed_before(first_ms))
+            || self.cache.failure(key)?.is_some())
+    }
+
+    /// Whether this is a stranger's ending or one of this head, for an id that had failed in the head
+    /// before. Its date shows that, or that head's journal.
     pub(super) fn follows_failure(
         &self,
         key: IdHash,
         shown: &Record,
         created_at_ms: Option<u64>,
     ) -> io::Result<bool> {
-        let is_other =
-            shown.head.is_none() && (shown.ending, shown.doubted_until_ms) != (FAILED, None);
+        let is_foreign = self.may_be_strangers(shown);
+        let is_other = (shown.head.is_none() || is_foreign)
+            && (shown.ending, shown.doubted_until_ms) != (FAILED, None);
         if self.memory.earlier_settled_ms == 0
             || !is_other
             || mutant("wallet-lets-a-thief-forestall")
@@ -81,7 +101,8 @@ impl<R: Rows> Engine<R> {
         let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
         Ok(first_ms.is_some()
             && self.may_have_failed_before(first_ms)
-            && !self.is_contested(shown)
+            && (!self.is_contested(shown)
+                || (is_foreign && !shown.is_paid() && shown.rivals.is_empty()))
             && (is_first || self.doubt(first_ms).is_none()))
     }
 }

@@ -48,8 +48,11 @@ impl<R: Rows> Engine<R> {
             match self.can_judge(key, &record, created_at_ms)? {
                 true => {
                     // A withdrawal to the owner may have been paid to an earlier one.
-                    let then =
-                        record.order.as_ref().and_then(|it| request.action.order_at(it.from));
+                    let then = record
+                        .order
+                        .as_ref()
+                        .filter(|it| self.owns(self.present(it.from)))
+                        .and_then(|it| request.action.order_at(it.from));
                     let order =
                         then.as_ref().filter(|it| record.pays(it)).or(request.action.order());
                     let claim = Claim { order, created_at_ms, binds: !request.is_look() };
@@ -157,9 +160,10 @@ impl<R: Rows> Engine<R> {
         })
     }
 
-    /// A later `created_at` does not get a refused order past history that is gone.
+    /// A later `created_at` does not get a refused order past history that is gone, or a settlement.
     fn first_date(&self, key: IdHash, request: &Request) -> io::Result<Option<u64>> {
-        if self.gone_until_ms().is_none() || mutant("wallet-takes-a-new-date") {
+        let needs_none = self.gone_until_ms().is_none() && self.memory.earlier_settled_ms == 0;
+        if needs_none || mutant("wallet-takes-a-new-date") {
             return Ok(request.created_at_ms);
         }
         let first = self.cache.created_at_ms(key)?.unwrap_or(u64::MAX);

@@ -140,6 +140,10 @@ pub(crate) struct Memos {
     pub has_spent: bool,
     pub is_served: bool,
     was_swept: bool,
+    /// The memos after a sweep away that show a service. The firm may have gone back to the address,
+    /// or they are a thief's.
+    #[borsh(deserialize_with = "crate::memory::empty_at_the_end")]
+    pub late_services: Vec<TransferId>,
 }
 
 impl Memos {
@@ -158,7 +162,7 @@ impl Memos {
     pub fn rewind(&mut self) {
         self.change_fates(Fate::Over, Fate::Unknown);
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
-        (self.moved_to, self.is_served, self.was_swept) = Default::default();
+        (self.moved_to, self.is_served, self.was_swept, self.late_services) = Default::default();
         (self.swept_in, self.swept_out, self.swept_late, self.has_spent) = Default::default();
     }
 
@@ -242,8 +246,10 @@ impl Memos {
             Some(Memo::Earmarked { .. }) => !self.was_swept && !self.has_skipped,
             _ => sent == Some(Memo::Repaid),
         };
-        // Also after a sweep away, as the firm may have gone back to this address.
-        self.is_served |= is_served;
+        match self.moved_to.is_empty() || self.late_services.len() >= MAX_MOVES {
+            true => self.is_served |= is_served,
+            false => self.late_services.extend(is_served.then_some(spend.transfer)),
+        }
         if sent == Some(Memo::Moved) {
             self.note_sweep(spend, spend.outputs[0].address);
         }

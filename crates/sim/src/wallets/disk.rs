@@ -28,6 +28,8 @@ pub struct Disk {
     /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
+    /// Whether they have ever lacked history.
+    pub has_lacked: bool,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -52,7 +54,7 @@ impl Disk {
     pub fn forget_rows(&mut self) {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
-        self.seal = Some(None);
+        (self.seal, self.has_lacked) = (Some(None), false);
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

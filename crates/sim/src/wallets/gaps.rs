@@ -37,6 +37,7 @@ impl World {
         }
         let wallet = &mut self.wallets[wallet];
         let disk = &mut *wallet.disk.0.borrow_mut();
+        disk.has_lacked |= gap.links_ms.or(gap.memos_ms).is_some() || !gap.unread.is_empty();
         for gaps in [&mut wallet.denied, &mut disk.gaps, &mut disk.unsynced_gaps] {
             gaps.widen(&gap);
         }

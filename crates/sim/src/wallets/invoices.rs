@@ -9,7 +9,7 @@ use headwater_format::{Address, Body, EntryId, HeadId, Offered, TransferId};
 
 use super::head::{Applied, Head};
 use super::trades::has_both_legs;
-use super::world::World;
+use super::world::{World, outsider};
 use crate::Verdict;
 
 #[derive(Default)]
@@ -38,12 +38,10 @@ pub struct Invoice {
     pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
-    /// A thief has ended it again in a book that had yet to adopt its first ending.
-    pub is_contested: bool,
-    /// Where an older wallet was to end it.
-    pub memo_at: Option<Address>,
     /// The thief's payments under this id.
     pub loot: Vec<TransferId>,
+    /// Its payments of the very order, after the id had ended.
+    pub copies: Vec<TransferId>,
     /// When the address had been swept away at which a thief wrote a memo for it.
     pub forged_after_ms: Option<u64>,
     /// A payment that a wallet with a replaced key has signed, and that nobody can stop.
@@ -142,7 +140,11 @@ impl Invoices {
             require!(W1, !transfer.mixes_money, "money is moved that nobody ordered moved");
             (0..transfer.body.outputs.len())
                 .try_for_each(|at| self.on_output(head, transfer, at))?;
-            let note = transfer.body.link().and_then(|it| Note::read(&it.note));
+            let note = transfer
+                .body
+                .link()
+                .filter(|it| it.book != outsider("planter"))
+                .and_then(|it| Note::read(&it.note));
             if let Some(Note::Unpaid(key, why)) = note {
                 let invoice = self.all.get_mut(&self.by_key[&key]).expect("it has a key");
                 // The payment that it was to stop can overtake it.
@@ -168,7 +170,9 @@ impl Invoices {
         self.offers.extend(output.head_entry().offered(EntryId::of_output(transfer, at)));
         let (link, takes) = (body.link(), body.link().and_then(|it| it.takes.clone()));
         let from = link.map(|it| it.from).or(from).filter(|_| at == 0 || takes.is_none());
-        let Some(from) = from.filter(|_| self.all.contains_key(&*id)) else {
+        let Some(from) =
+            from.filter(|_| self.all.get(&*id).is_some_and(|it| !it.copies.contains(&transfer)))
+        else {
             return Ok(());
         };
         let (order, place) = (
@@ -294,6 +298,8 @@ impl World {
             Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
                 let is_first_loot = invoice.is_thiefs()
                     && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
+                let is_copy = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
+                    && !invoice.has_failed_before;
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
@@ -307,6 +313,8 @@ impl World {
                                 .order
                                 .as_ref()
                                 .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
+                    // The first ending may be in history that this journal has lacked, and the payee has the money.
+                    Ending::Saved(_) if is_copy && disk.borrow().has_lacked => {}
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
@@ -320,7 +328,8 @@ impl World {
     }
 
     fn check_payment(&mut self, id: &str, transfer: TransferId, report: &Report) -> Verdict {
-        let Report { order, former, head, state: State::Ended { snapshot, payout, .. } } = report
+        let Report { order, former, head, state: State::Ended { snapshot, payout, .. }, .. } =
+            report
         else {
             unreachable!("it has ended")
         };
@@ -373,13 +382,6 @@ impl World {
         // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
         let lacks_sweep =
             self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
-        // So does the firm's own of the last head, at an address that only this head's book calls a former one.
-        let (invoice, asked) = (&self.invoices.all[id], &self.wallets[wallet]);
-        let is_unlisted = self.last_head.is_some()
-            && self.first_disk.is_none()
-            && invoice.memo_at.is_some_and(|at| {
-                asked.signers.iter().all(|it| it.address != at && !it.formers.contains(&at))
-            });
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
@@ -388,9 +390,7 @@ impl World {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
             let is_ordered = invoice.paid.is_some() && request.action.order().is_some();
-            let is_due = seems_old
-                || ((lacks_sweep || is_unlisted || invoice.is_contested) && !is_ordered)
-                || is_first;
+            let is_due = seems_old || (lacks_sweep && !is_ordered) || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;

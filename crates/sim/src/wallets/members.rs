@@ -27,7 +27,7 @@ impl World {
         HeadStatus {
             settled,
             settled_ms: self.head.settled_ms,
-            needs_ledger: false,
+            needs_ledger: height != self.head.height && height % 4 == 0,
             links_from,
             is_saving: !self.is_stalled(),
             height,

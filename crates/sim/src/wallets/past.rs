@@ -106,7 +106,6 @@ impl World {
         // It too waited for the head's clock.
         let head_ms = self.wall_ms().saturating_add_signed(self.skew_ms);
         self.run_us(1000 * invoice.created_at_ms.unwrap_or(0).saturating_sub(head_ms))?;
-        self.invoices.all.get_mut(&id).expect("it is open").memo_at = Some(from);
         let kept = past.earmarks.get(&from).cloned().unwrap_or_default();
         match self.dice.index(6) {
             0 => {
@@ -203,8 +202,7 @@ impl World {
         // A standby that nobody has given the new key signs a payment.
         let (id, from) = (self.open_invoice(), self.invoices.origin(former));
         let invoice = self.invoices.all.get_mut(&id).expect("it is open");
-        (invoice.orders[0].from, invoice.created_at_ms, invoice.memo_at) =
-            (from, None, Some(former));
+        (invoice.orders[0].from, invoice.created_at_ms) = (from, None);
         let output = invoice.orders[0].output.clone();
         let payment = self.earmark(past, former, IdHash::of(&id), &output)?;
         self.invoices.all.get_mut(&id).expect("it is open").loose =

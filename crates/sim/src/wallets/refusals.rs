@@ -78,9 +78,8 @@ impl World {
             Refusal::StandingBy => self.wallets[wallet].stands_by,
             // The calm shows that it ends.
             Refusal::CatchingUp => true,
-            Refusal::Busy | Refusal::NeedsLedger | Refusal::LongRead | Refusal::Elsewhere(_) => {
-                false
-            }
+            Refusal::NeedsLedger => self.wallets[wallet].has_heard_lies,
+            Refusal::Busy | Refusal::LongRead | Refusal::Elsewhere(_) => false,
         };
         require!(W3, is_due, "{id} is refused for no reason: {why:?}");
         Ok(())
@@ -111,15 +110,30 @@ impl World {
                 let counts = !lists(from) && !self.wallets[wallet].disowned.contains(&sweep);
                 counts && sweeps.any(|it| (it.0, it.1) == (from, sweep))
             }
-            Bar::Served(account) => {
+            Bar::Served(account, _) => {
                 self.wallets[wallet].is_command && self.heads().any(|it| shows_service(it, account))
             }
         }
     }
 
+    /// Feeds credit what came in at these.
+    fn check_formers(&self, wallet: usize) -> Verdict {
+        let wallet = &self.wallets[wallet];
+        for &Signer { address: account, formers: ref listed, .. } in &wallet.signers {
+            let formers = wallet.engine.as_ref().and_then(|it| it.formers(account));
+            let is_true = |it: &(Address, _)| {
+                listed.contains(&it.0)
+                    || self.invoices.origin(it.0) == self.invoices.origin(account)
+            };
+            require!(W2, formers.iter().flatten().all(is_true), "a feed has another's address");
+        }
+        Ok(())
+    }
+
     pub fn check_notice(&self, wallet: usize, notice: &Notice) -> Verdict {
         let is_due = match notice {
             Notice::Barred(bar) => self.is_founded(wallet, *bar),
+            Notice::CaughtUp => return self.check_formers(wallet),
             Notice::FalseLinks => self.wallets[wallet].has_heard_lies,
             Notice::Dropped { id } => self.may_doubt(wallet, self.invoices.all[id].created_at_ms),
             Notice::Corrected(said) => {

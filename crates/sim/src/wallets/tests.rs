@@ -7,6 +7,7 @@ mod firsts;
 mod funds;
 mod listings;
 mod market;
+mod notes;
 mod payouts;
 mod reuses;
 mod stops;
@@ -371,7 +372,7 @@ fn an_ending_in_the_old_book_stands_against_a_thiefs_in_the_new_one() {
         assert!(is_saved(&world.look(1, "rent")?));
         world.pay(1, "rent", MAIN)
     };
-    assert_needs("wallet-orders-books-by-adoption", Promise::W3, story, is_saved);
+    assert_needs("wallet-orders-books-by-adoption", Promise::W2, story, is_saved);
 }
 
 #[test]

@@ -13,6 +13,8 @@ pub struct Thief {
     keys: Vec<PublicKey>,
     /// Its links that adopt.
     pub links: Vec<TransferId>,
+    /// The ids that it has ended in a book of its own, which it has yet to adopt.
+    planted: Vec<String>,
 }
 
 /// A bold thief strikes often, links every kind of ending, and does not wait for a new book's adoptions.
@@ -22,7 +24,11 @@ pub fn is_bold(seed: u64) -> bool {
 
 impl World {
     pub fn steal_keys(&self) -> Thief {
-        Thief { keys: self.signers.iter().map(|it| it.key.public()).collect(), links: Vec::new() }
+        Thief {
+            keys: self.signers.iter().map(|it| it.key.public()).collect(),
+            links: Vec::new(),
+            planted: Vec::new(),
+        }
     }
 
     fn link_with(
@@ -65,9 +71,18 @@ impl World {
                     || self.has_adopted
                     || (self.has_bold_thief && it.1.has_failed_before))
         });
-        let id = self
-            .dice
-            .pick(ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect::<Vec<_>>());
+        let ids: Vec<_> = ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect();
+        let id = self.dice.pick(ids.clone());
+        if self.has_bold_thief && self.dice.percent(30) {
+            return match id.filter(|_| self.dice.percent(70)) {
+                Some(id) if self.dice.percent(50) => self.pay_as_ordered(&thief.keys, book, &id),
+                Some(id) => self.plant(&id).map(|()| thief.planted.push(id)),
+                None if thief.planted.iter().all(|it| ids.contains(it)) => {
+                    self.adopt_planted(thief, book)
+                }
+                None => Ok(()),
+            };
+        }
         let may_end = self.has_bold_thief || (self.has_adopted && self.first_disk.is_none());
         let id = id.filter(|_| may_end && self.dice.percent(60));
         let mut link = Link::new(book, from, Vec::new());
@@ -98,9 +113,55 @@ impl World {
             self.paths.reach("wallet: a thief ends an id");
             let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
             invoice.forged = invoice.forged.max(Some(is_first));
-            invoice.is_contested |= !is_first && !self.has_adopted;
             invoice.loot.extend(is_paid.then(|| transfer.id()));
             invoice.end_in(&self.head);
+        }
+        Ok(())
+    }
+
+    /// Pays the very order of an id that is over.
+    pub fn pay_as_ordered(&mut self, keys: &[PublicKey], book: Address, id: &str) -> Verdict {
+        let invoice = &self.invoices.all[id];
+        if invoice.is_trade() || !(invoice.has_ended() || invoice.has_failed_before) {
+            return Ok(());
+        }
+        let Order { from, output, .. } = invoice.orders[0].clone();
+        let from = self.invoices.present(from);
+        self.fund_now(from, output.amount)?;
+        let coin = self.head.coins(from).pop();
+        let link = Link::new(book, from, Note::Paid(IdHash::of(id)).bytes());
+        let transfer = self.link_with(keys, link, coin, vec![output]);
+        self.invoices.all.get_mut(id).expect("it is open").copies.push(transfer.id());
+        if self.run_now(&transfer)? {
+            self.paths.reach("wallet: a thief pays the very order");
+            self.invoices.all.get_mut(id).expect("it is open").end_in(&self.head);
+        }
+        Ok(())
+    }
+
+    /// Ends the id in a book of its own, which is nothing to the firm until that is adopted.
+    pub fn plant(&mut self, id: &str) -> Verdict {
+        let (book, hash) = (outsider("planter"), IdHash::of(id));
+        let note = self.dice.one_of(&[Note::Paid(hash), Note::Unpaid(hash, Unpaid::Cancelled)]);
+        let link = Link::new(book, book, note.bytes());
+        let transfer = self.link_with(&[key("planter", 0).public()], link, None, Vec::new());
+        let loot = &mut self.invoices.all.get_mut(id).expect("it is open").loot;
+        loot.extend((note == Note::Paid(hash)).then(|| transfer.id()));
+        self.run_now(&transfer).map(drop)
+    }
+
+    fn adopt_planted(&mut self, thief: &mut Thief, book: Address) -> Verdict {
+        let of = Scope { head: self.head.id, account: outsider("planter") };
+        let link = Link::new(book, book, Note::Book { of, last: None }.bytes());
+        let transfer = self.link_with(&thief.keys, link, None, Vec::new());
+        if self.run_now(&transfer)? {
+            thief.links.push(transfer.id());
+            for id in thief.planted.drain(..) {
+                self.paths.reach("wallet: a thief adopts its own ending");
+                let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
+                invoice.forged = invoice.forged.max(Some(!invoice.has_ended()));
+                invoice.end_in(&self.head);
+            }
         }
         Ok(())
     }
@@ -111,7 +172,7 @@ impl World {
         let elsewhere = Scope { head: HeadId([9; 32]), account: own };
         let firms = Scope { head, account: self.any_address().account() };
         let some_last = Some(TransferId([9; 32])).filter(|_| self.dice.percent(50));
-        let note = match self.dice.index(6) {
+        let note = match self.dice.index(if self.has_bold_thief { 9 } else { 6 }) {
             0 => return Ok((vec![200, 1, 2], true)),
             1 => Note::Book { of: elsewhere, last: some_last },
             2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None, vouches },
@@ -124,6 +185,17 @@ impl World {
                     Digest { count: 1, hash: Hash([9; 32]) }
                 };
                 Note::Memos { of: firms, heir: None, digest: Some(digest), vouches }
+            }
+            6 => {
+                let of = Scope { head, account: own.sub_account(1) };
+                return Ok((Note::Book { of, last: some_last }.bytes(), false));
+            }
+            7 | 8 => {
+                let all = self.signers.iter().flat_map(|it| it.formers.iter().chain([&it.address]));
+                let all: Vec<_> = all.copied().chain([own]).collect();
+                let (account, heir) = (self.dice.one_of(&all), self.dice.one_of(&all));
+                let (of, heir) = (Scope { head, account }, self.dice.percent(60).then_some(heir));
+                return Ok((Note::Memos { of, heir, digest: None, vouches }.bytes(), false));
             }
             _ => {
                 self.write_own_book(own, firms)?;

@@ -408,6 +408,9 @@ impl World {
         }
         transfers.iter().try_for_each(|it| self.check_signed(index, &it.body))?;
         for question in questions {
+            if let Question::Links { book: of, .. } | Question::Spends { of, .. } = question {
+                require!(W3, !of.account.is_sub_account(), "it asks what no member answers");
+            }
             self.trace(|| format!("wallet {index} asks {:.200}", format!("{question:?}")));
             let delay_us = self.delay_us();
             self.agenda.after(delay_us, Step::Ask(run, question));
@@ -447,6 +450,7 @@ impl World {
         self.paths.reach(match notice {
             Notice::CaughtUp | Notice::LongRead(_) | Notice::DisputedListing => return,
             Notice::OtherSpender(_) => "wallet: another spender took its entries",
+            Notice::SecondPayment(_) => "wallet: an id that has ended is paid by another",
             Notice::OtherWriter { .. } => "wallet: another writer took its tip",
             Notice::Barred(Bar::Key(_)) => "wallet: its key has been replaced",
             Notice::Barred(Bar::UnlistedBook(_)) => "wallet: it does not list its book",
@@ -454,7 +458,7 @@ impl World {
             Notice::Barred(Bar::OpenBook(_)) => "wallet: a book to adopt is open",
             Notice::Barred(Bar::Moved(_)) => "wallet: its account was swept away",
             Notice::Barred(Bar::UnlistedFormer(..)) => "wallet: a former address is not listed",
-            Notice::Barred(Bar::Served(_)) => "wallet: a command leaves memos to the service",
+            Notice::Barred(Bar::Served(..)) => "wallet: a command leaves memos to the service",
             Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
             Notice::UnreadAdoption { .. } => "wallet: an adoption cannot be read",
             Notice::FalseLinks => "wallet: a member's links are no chain",

@@ -165,7 +165,10 @@ async fn list_incoming(
     places.advance(&feed.sources, page.next);
     let next = places.write(&feed.sources, members.head);
     let caught_up = page.caught_up;
-    Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out: feed.left_out }))
+    let account = service.accounts[name].address;
+    let unlisted = service.inspect(move |it| it.unlisted_formers(account)).await?;
+    let left_out = [feed.left_out, unlisted].concat();
+    Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out }))
 }
 
 /// A reader that only lacks old payments to one address would get others twice from `history_from`.

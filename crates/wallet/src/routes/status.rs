@@ -68,6 +68,7 @@ pub struct Account {
     pub webhook_cursor: Option<String>,
     pub sub_accounts_cursor: Option<String>,
     pub former_cursors: BTreeMap<String, String>,
+    pub unlisted_formers: Vec<Address>,
 }
 
 pub fn open_routes() -> Routes {
@@ -152,8 +153,14 @@ impl ServiceState {
         let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
         let funds = self.funds(&addresses, BALANCE_PATIENCE * u32::from(asks_balances)).await?;
         let look = move |it: &mut Wallet| {
-            let of =
-                |address| (address, it.record(address), it.formers(address).unwrap_or_default());
+            let of = |address| {
+                (
+                    address,
+                    it.record(address),
+                    it.formers(address).unwrap_or_default(),
+                    it.unlisted_formers(address),
+                )
+            };
             (it.summary(), it.unread_adoptions(), Vec::from_iter(addresses.into_iter().map(of)))
         };
         let (
@@ -170,8 +177,8 @@ impl ServiceState {
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let mut balances = self.balances.lock().expect("nothing panics under the lock");
-        let accounts =
-            accounts.into_iter().zip(funds).map(|((address, record, formers), funds)| {
+        let accounts = accounts.into_iter().zip(funds).map(
+            |((address, record, formers, unlisted_formers), funds)| {
                 let cursor = |address, part| self.delivered.get((address, part));
                 let former = |(it, _): (Address, _)| Some((it.to_string(), cursor(it, Part::Own)?));
                 balances.extend(funds.available.map(|it| (address, it)));
@@ -187,8 +194,10 @@ impl ServiceState {
                     webhook_cursor: cursor(address, Part::Own),
                     sub_accounts_cursor: cursor(address, Part::SubAccounts),
                     former_cursors: formers.into_iter().filter_map(former).collect(),
+                    unlisted_formers,
                 }
-            });
+            },
+        );
         Ok(Status {
             head: members.head,
             role: match standing {

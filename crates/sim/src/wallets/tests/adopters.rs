@@ -73,7 +73,7 @@ fn a_command_that_could_not_see_a_services_memos_does_not_vouch_for_its_other_ac
         world.wait(2)?;
         world.pay(1, "rent", SIDE)
     };
-    let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::Served(_))));
+    let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::Served(..))));
     for (is_settled, promise) in [(false, Promise::W1), (true, Promise::W2)] {
         let alone = |seed| story(is_settled, false, seed);
         assert_needs("wallet-trusts-any-adopter", promise, alone, is_barred);

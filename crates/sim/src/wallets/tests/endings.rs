@@ -117,7 +117,7 @@ fn a_command_sees_an_old_service_whose_start_is_in_history_that_is_gone() {
             world.wait(2)?;
             world.pay(0, "rent", SIDE)
         };
-        let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::Served(_))));
+        let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::Served(..))));
         assert_needs("wallet-command-pays-for-a-service", Promise::W1, story, is_barred);
     }
 }

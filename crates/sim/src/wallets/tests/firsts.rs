@@ -67,14 +67,12 @@ fn a_payment_just_before_a_closed_book_is_adopted_does_not_hide_its_cancellation
         world.wallets[0].engine = None;
         world.bind_to_one_book(true)?;
         world.pay_as_thief("rent")?;
-        world.invoices.all.get_mut("rent").unwrap().is_contested = true;
         (0..2).try_for_each(|wallet| world.serve(wallet))?;
         assert!(has_ended(Unpaid::Cancelled)(&world.look(0, "rent")?));
-        // To a new journal, it could as well be the firm's payment in a book that was joined later.
         world.look(1, "rent")
     };
     let rule = "wallet-believes-links-before-an-adoption";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
 }
 
 fn cancelled_as_before(seed: u64, id: &str) -> Verdict<World> {
@@ -129,7 +127,9 @@ fn a_payment_is_confirmed_for_good_by_its_order_its_date_or_the_partner() -> Ver
     let ways: [fn(&mut World) -> Verdict; 3] = [
         |world| {
             let order = world.order_for(1, "rent", MAIN);
-            world.request(1, Request { created_at_ms: None, ..order }).map(drop)
+            // After a settlement, only its date shows that the order had not failed.
+            let created_at_ms = order.created_at_ms.filter(|_| world.last_head.is_some());
+            world.request(1, Request { created_at_ms, ..order }).map(drop)
         },
         |world| world.look_with_date(1, "rent").map(drop),
         |world| {
@@ -204,12 +204,11 @@ fn a_strangers_book_of_the_last_head_that_a_thief_adopts_is_not_believed() {
         world.last_head.as_mut().unwrap().0.links.insert(of.account, planted);
         world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
         let invoice = world.invoices.all.get_mut("rent").unwrap();
-        invoice.is_contested = true;
         invoice.end_in(&world.head);
         world.serve(0)?;
         world.pay(0, "rent", MAIN)
     };
-    assert_needs("wallet-inherits-from-strangers", Promise::W2, story, has_ended(Unpaid::Stopped));
+    assert_needs("wallet-inherits-from-strangers", Promise::W2, story, has_ended(Unpaid::Settled));
 }
 
 #[test]

@@ -97,7 +97,7 @@ fn a_command_sees_the_service_of_a_reused_address() -> Verdict {
         world.upgrade()?;
         world.start(0, Role::Command, vec![world.signers[SIDE].clone()]);
         world.wait(2)?;
-        assert!(matches!(world.pay(0, "rent", SIDE)?, Err(Refusal::Barred(Bar::Served(_)))));
+        assert!(matches!(world.pay(0, "rent", SIDE)?, Err(Refusal::Barred(Bar::Served(..)))));
     }
     Ok(())
 }

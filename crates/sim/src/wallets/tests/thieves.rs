@@ -15,15 +15,13 @@ fn a_thief_ends_no_id_through_an_adopted_book_once_the_key_has_changed() {
             world.replace_key(MAIN)?;
             world.serve(0)?;
             world.invoice("rent", 5);
-            assert!(is_saved(&world.pay(0, "rent", MAIN)?));
             let note = Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled).bytes();
             let body = Link::new(own, own, note).into_body(of.head, <_>::default(), vec![], vec![]);
             assert!(world.run_now(&witnessed(body, [key("thief", 0).public()]))?);
             world.serve(1)?;
-            assert!(is_saved(&world.look(1, "rent")?));
             world.pay(1, "rent", MAIN)
         };
-        assert_needs("wallet-adopts-later-links", Promise::W3, story, is_saved);
+        assert_needs("wallet-adopts-later-links", Promise::W2, story, is_saved);
     }
 }
 
@@ -68,21 +66,20 @@ fn a_journal_that_told_a_failure_does_not_show_a_thiefs_payment_in_a_look() {
 }
 
 #[test]
-fn it_does_show_a_payment_of_the_very_order_that_had_failed() -> Verdict {
-    let mut world = World::after_failing(0, 0, "rent")?;
-    // The caller breaks an assumption: it gives a wallet with no journal a newer date.
-    let created_at_ms = Some(world.wall_ms());
-    let invoice = world.invoices.all.get_mut("rent").unwrap();
-    (invoice.told, invoice.created_at_ms) = (None, created_at_ms);
-    let informed = std::mem::take(&mut world.wallets[0].disk);
-    Cache::open(world.wallets[0].disk.clone()).unwrap().begin(world.head.id).unwrap();
-    world.serve(0)?;
-    assert!(is_saved(&world.pay(0, "rent", MAIN)?));
-    informed.0.borrow_mut().told.clear();
-    world.wallets[0].disk = informed;
-    world.serve(0)?;
-    assert!(is_saved(&world.look(0, "rent")?));
-    Ok(())
+fn a_failure_stays_when_a_thief_pays_the_very_order_and_that_payment_is_shown_beside_it() {
+    for teller in 0..2 {
+        let story = |seed| {
+            let mut world = World::after_failing(seed, teller, "rent")?;
+            world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
+            world.serve(0)?;
+            let reply = world.pay(0, "rent", MAIN)?;
+            assert_eq!(reply.as_ref().unwrap().other_payments, world.invoices.all["rent"].copies);
+            assert_eq!(world.engine(0).summary().counts.conflicts, 1);
+            Ok(reply)
+        };
+        let rule = "wallet-lets-a-payment-undo-a-failure";
+        assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Settled));
+    }
 }
 
 #[test]
@@ -114,24 +111,19 @@ fn a_thiefs_cancellation_is_not_told_while_the_payment_before_it_is_being_read()
 }
 
 #[test]
-fn disowning_a_link_that_adopts_a_former_address_leaves_its_gap() {
+fn disowning_a_link_leaves_the_gap_in_the_accounts_own_memos() {
     let story = |seed| {
         let mut world = World::scripted(seed, false)?;
-        let former = world.replace_side_key(2);
-        world.signers[SIDE].formers.clear();
-        world.fund_now(world.address(SIDE), 100)?;
-        let (output, memo) = (world.invoice("power", 5), Memo::Paid(IdHash::of("power")));
-        world.wallets[0].disk = world.old_journal(&Past::default(), 7, false);
-        world.spend_all(former, &Default::default(), vec![output], Some(memo))?;
+        world.wallets.truncate(1);
+        world.pay_as_before("power", MAIN)?;
         world.lose_history();
-        world.upgrade()?;
-        let (of, heir) =
-            (Scope { head: world.head.id, account: former }, Some(world.address(SIDE)));
-        world.link_as_thief(
-            world.address(MAIN),
-            Note::Memos { of, heir, digest: None, vouches: Vouches::ALL },
-        )?;
-        world.disowned.push(world.head.record(world.address(MAIN)).last);
+        world.settle();
+        let of = Scope { head: world.head.id, account: world.address(MAIN) };
+        world.go_to_next_head()?;
+        let note = Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL };
+        world.link_as_thief(of.account, note)?;
+        world.disowned.push(world.head.record(of.account).last);
+        (world.first_disk, world.wallets[0].disk) = Default::default();
         world.serve(0)?;
         world.pay(0, "power", MAIN)
     };

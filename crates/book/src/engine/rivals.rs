@@ -1,0 +1,221 @@
+//! Which of an id's endings came first.
+//!
+//! Anyone can end any id at an address of their own, at any time. So such an ending counts only from
+//! the link by which one of the firm's books adopted it.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use headwater_format::{Address, TransferId};
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::*;
+
+/// The turn of a link that was disowned when it was read.
+pub const DISOWNED_TURN: u64 = u64::MAX;
+
+/// Whether it is in this head, and its snapshot.
+type Moment = (bool, u64);
+
+impl<R: Rows> Engine<R> {
+    /// Endings are not always read in order. Payments that give way stay among the rivals.
+    pub(super) fn first_ending(&self, mut record: Record) -> Record {
+        if record.is_confirmed {
+            return record;
+        }
+        let rivals = std::mem::take(&mut record.rivals).into_iter();
+        let (earlier, rest): (Vec<_>, _) = rivals.partition(|it| self.displaces(it, &record));
+        let Some(mut first) = earlier.into_iter().reduce(Record::joined_with) else {
+            return Record { rivals: rest, ..record };
+        };
+        first.rivals.extend(rest);
+        let mut first = self.first_ending(Record { id: record.id.take(), ..first });
+        if record.is_paid() && record.ending != first.ending {
+            first.rivals.push(record);
+        }
+        first
+    }
+
+    fn displaces(&self, rival: &Record, record: &Record) -> bool {
+        let is_of_last_head = || {
+            record.head.is_none()
+                && rival.head.is_some()
+                && (rival.ending == record.ending || self.is_inherited(rival))
+        };
+        let hides_payment = record.is_paid() && !rival.is_paid();
+        match (self.is_thiefs(rival), self.is_thiefs(record)) {
+            _ if mutant("wallet-keeps-a-late-ending") => false,
+            (true, false) => false,
+            (false, true) => true,
+            _ if self.sources.is_before(rival.spot, record.spot) || is_of_last_head() => true,
+            _ => {
+                self.came_before_link(rival, record)
+                    && (!hides_payment || self.shared_ids(rival, record))
+            }
+        }
+    }
+
+    fn is_thiefs(&self, record: &Record) -> bool {
+        matches!(record.origin, Origin::Link { turn: DISOWNED_TURN, .. })
+            || record.transfer().is_some_and(|it| self.is_disowned(it))
+    }
+
+    /// Whether it reads `stopped` whatever its id's date.
+    pub(super) fn is_contested(&self, record: &Record) -> bool {
+        !record.is_confirmed
+            && (record.rivals.iter().any(|it| self.contests(it, record))
+                || self.may_be_strangers(record)
+                || self.pays_unlisted_owner(record))
+    }
+
+    pub(super) fn may_be_strangers(&self, record: &Record) -> bool {
+        record.head.is_some() && record.doubted_until_ms.is_some() && !self.is_inherited(record)
+    }
+
+    /// Whether either ending could be the firm's own. Two wallets may each have ended the id before
+    /// they were joined. A memo's payment may have come after a sweep that is gone.
+    pub(super) fn contests(&self, rival: &Record, record: &Record) -> bool {
+        match record.origin {
+            _ if rival.ending == record.ending || record.doubted_until_ms.is_none() => false,
+            _ if self.is_thiefs(rival) => false,
+            Origin::Link { .. } => self.came_before_link(rival, record),
+            _ => {
+                record.is_paid()
+                    && record.is_timely_memo()
+                    && rival.is_timely_memo()
+                    && self.source_of(record).is_some_and(|it| self.may_lack_sweep(it))
+            }
+        }
+    }
+
+    fn came_before_link(&self, rival: &Record, link: &Record) -> bool {
+        match (self.counts_from(rival), self.counts_from(link)) {
+            _ if !matches!(link.origin, Origin::Link { .. }) => false,
+            _ if mutant("wallet-believes-links-before-an-adoption") => false,
+            _ if mutant("wallet-orders-books-by-adoption") => false,
+            _ if self.is_before_adoptions(link) || mutant("wallet-dates-strangers-endings") => {
+                rival.is_older_than(link)
+            }
+            (Some(rivals), Some(links)) => rivals < links,
+            _ => false,
+        }
+    }
+
+    /// When it came to be in a source of the firm's.
+    fn counts_from(&self, record: &Record) -> Option<Moment> {
+        let source = self.source_of(record)?;
+        if self.is_firms(source) {
+            return Some((record.head.is_none(), record.snapshot?));
+        }
+        let (mut seen, mut unseen, mut moments) =
+            (BTreeSet::from([source]), vec![source], Vec::new());
+        while let Some(next) = unseen.pop() {
+            for (by, intake) in &self.sources[next].intakes {
+                let book = Source::Book(*by);
+                if self.is_firms(book) {
+                    moments.push((by.head == self.head(), intake.spot.snapshot));
+                } else if seen.insert(book) {
+                    unseen.push(book);
+                }
+            }
+        }
+        moments.into_iter().min()
+    }
+
+    /// A wallet pays and cancels nothing before its book has adopted the memos of its own address.
+    fn is_before_adoptions(&self, link: &Record) -> bool {
+        let Some(source @ Source::Book(book)) = self.source_of(link) else { return false };
+        let intake = self.sources.get(Source::Memos(book)).and_then(|it| it.intakes.get(&book));
+        self.sources[source].whole.is_none()
+            && !link.is_stopped()
+            && intake.is_some_and(|it| link.spot < it.spot)
+            && self.is_firms(source)
+    }
+
+    /// Whether one wallet had both sources, and so would not have paid after that rival.
+    fn shared_ids(&self, rival: &Record, link: &Record) -> bool {
+        let (Some(earlier), Some(later @ Source::Book(book))) =
+            (self.source_of(rival), self.source_of(link))
+        else {
+            return false;
+        };
+        let had_book = match earlier {
+            Source::Book(by) => self
+                .sources
+                .get(Source::Memos(book))
+                .is_some_and(|it| it.adopted_by.contains_key(&by)),
+            _ => self.sources[earlier].memos.is_served,
+        };
+        let is_former = earlier
+            .scope()
+            .is_some_and(|it| self.present(it.account) == self.present(book.account));
+        !rival.is_stopped()
+            && (had_book || is_former || self.is_before_adoptions(link) || !self.is_firms(later))
+    }
+
+    /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an
+    /// address of its own there, which a thief adopts here.
+    pub(super) fn is_inherited(&self, record: &Record) -> bool {
+        let is_root = |source: Source, _: &_| {
+            source.scope().is_some_and(|it| it.head != self.head()) && self.is_firms(source)
+        };
+        self.source_of(record).is_none_or(|it| self.sources.is_reached(it, is_root, |_| true))
+            || mutant("wallet-inherits-from-strangers")
+    }
+
+    /// Whether more than a note says that the firm's ids have ended there.
+    fn is_firms(&self, source: Source) -> bool {
+        let Some(of) = source.scope() else { return false };
+        match source {
+            _ if self.sources[source].is_listed || Some(source) == self.book() => true,
+            Source::Book(_) if of.head == self.head() => self.owns(of.account),
+            Source::Book(_) => self.lists(of.account),
+            _ => self.lists(of.account) || self.was_swept_here(of),
+        }
+    }
+
+    fn lists(&self, account: Address) -> bool {
+        self.sources.get(Source::Memos(self.scope(account))).is_some_and(|it| it.is_listed)
+    }
+
+    /// Whether sweeps lead from there to a listed address, each before its receiver first spent. No
+    /// wallet pays beside such a sweep until its sender is listed, or it is disowned.
+    fn was_swept_here(&self, of: Scope) -> bool {
+        let memos =
+            |account| Some(&self.sources.get(Source::Memos(Scope { account, ..of }))?.memos);
+        let (mut seen, mut unseen) = (BTreeSet::new(), vec![of.account]);
+        while let Some(from) = unseen.pop() {
+            let is_it = |it: &(TransferId, Address)| it.1 == from && !self.is_disowned(it.0);
+            let has_got_it =
+                |to: &Address| memos(*to).is_some_and(|it| it.swept_in.iter().any(is_it));
+            let receivers = memos(from).into_iter().flat_map(|it| it.moved_to.keys().copied());
+            unseen.extend(receivers.filter(has_got_it).filter(|it| seen.insert(*it)));
+        }
+        seen.into_iter().any(|it| self.lists(it))
+    }
+
+    fn source_of(&self, record: &Record) -> Option<Source> {
+        self.sources.at(record.spot).map(|it| it.0)
+    }
+
+    /// Raises the alarm if this ending, which has just been read, pays an id that has another.
+    pub(super) fn look_for_second_payment(&mut self, key: IdHash, read: &Record) -> io::Result<()> {
+        let known = self.cache.known(key)?;
+        let is_news = |it: &Record| it.rivals.iter().chain([it]).all(|it| it.ending != read.ending);
+        let payment = match known {
+            Some(known) => read.transfer().filter(|_| is_news(&known)),
+            None if self.memory.earlier_settled_ms > 0 => {
+                self.cache.failure(key)?.and(read.transfer())
+            }
+            None => None,
+        };
+        payment.into_iter().for_each(|it| self.note_second_payment(it));
+        Ok(())
+    }
+
+    pub(super) fn note_second_payment(&mut self, transfer: TransferId) {
+        self.counts.conflicts += 1;
+        self.effects.notices.push(Notice::SecondPayment(transfer));
+    }
+}

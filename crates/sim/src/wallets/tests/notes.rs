@@ -1,0 +1,183 @@
+//! A thief can write any note, so none makes an address the firm's.
+
+use super::*;
+
+impl World {
+    /// Returns the link.
+    fn name_heir(
+        &mut self,
+        book: Address,
+        account: Address,
+        heir: Option<Address>,
+    ) -> Verdict<TransferId> {
+        let of = Scope { head: self.head.id, account };
+        self.link_as_thief(book, Note::Memos { of, heir, digest: None, vouches: Vouches::ALL })?;
+        Ok(self.head.record(book).last)
+    }
+}
+
+#[test]
+fn an_address_that_only_notes_call_former_is_named_and_in_no_feed() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        let (book, own) = (world.address(MAIN), outsider("thief"));
+        let links = [world.name_heir(book, own, None)?, world.name_heir(book, own, Some(book))?];
+        world.wait(1)?;
+        for wallet in 0..2 {
+            world.serve(wallet)?;
+            assert_eq!(world.engine(wallet).unlisted_formers(book), [own]);
+        }
+        world.disowned.extend(links);
+        world.serve(0)?;
+        assert_eq!(world.engine(0).unlisted_formers(book), []);
+        world.invoice("rent", 5);
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-believes-any-heir", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_thiefs_heir_does_not_cut_short_the_feed_of_an_address_that_is_given_up_later() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.name_heir(world.address(MAIN), world.address(SIDE), Some(world.address(MAIN)))?;
+        world.fund_now(world.address(SIDE), 7)?;
+        let paid_in = world.head.saved();
+        world.wait(1)?;
+        let (former, heir) = (world.replace_side_key(2), world.address(SIDE));
+        for wallet in 0..2 {
+            world.serve(wallet)?;
+            let [(address, end)] = world.engine(wallet).formers(heir).unwrap()[..] else {
+                panic!()
+            };
+            require!(W2, address == former && end > Some(paid_in), "the feed lacks a payment");
+        }
+        world.invoice("rent", 5);
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-takes-the-first-heir", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_withdrawal_to_the_owner_of_an_unlisted_address_is_stopped() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.serve(0)?;
+    let (book, own) = (world.address(MAIN), outsider("thief"));
+    let to = |payee| Output { to_main_ledger: true, ..Output::new(500, payee) };
+    world.fund_now(own, 500)?;
+    let link = Link::new(book, own, Note::Paid(IdHash::of("payout")).bytes());
+    let (last, coin) = (world.head.record(book).last, world.head.coins(own)[0].id);
+    let body = link.into_body(world.head.id, last, vec![coin], vec![to(own)]);
+    assert!(world.run_now(&witnessed(body, [owner(), own.owner]))?);
+    world.name_heir(book, own, Some(book))?;
+    world.serve(1)?;
+    let order = Action::PayOwner(Order::new(book, to(Address::owner_only(owner()))));
+    for (wallet, action) in [(0, Action::Look), (0, order.clone()), (1, order), (1, Action::Look)] {
+        let reply = world.engine(wallet).request(Request::new("payout".into(), action)).unwrap();
+        assert!(has_ended(Unpaid::Stopped)(&reply), "{reply:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_note_that_names_a_sub_account_counts_as_empty() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        world.serve(0)?;
+        let of = Scope { head: world.head.id, account: outsider("thief").sub_account(1) };
+        world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-follows-any-address", Promise::W3, story, is_saved);
+}
+
+#[test]
+fn an_older_ending_in_a_thiefs_book_counts_only_from_its_adoption() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        world.plant("rent")?;
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        let of = Scope { head: world.head.id, account: outsider("planter") };
+        world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
+        world.serve(1)?;
+        world.look_with_date(1, "rent")
+    };
+    assert_needs("wallet-dates-strangers-endings", Promise::W3, story, is_saved);
+}
+
+#[test]
+fn a_thiefs_adoption_does_not_let_a_wallet_with_a_stale_file_stop_an_id() {
+    let story = |seed| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        let stale = world.signers.clone();
+        world.move_account(&mut past, SIDE)?;
+        let output = world.invoice("rent", 5);
+        world.earmark(&mut past, world.address(SIDE), IdHash::of("rent"), &output)?;
+        world.upgrade()?;
+        world.name_heir(world.address(MAIN), world.address(SIDE), None)?;
+        world.start(1, Role::Service, stale);
+        world.wait(2)?;
+        world.serve(0)?;
+        world.pay(0, "rent", SIDE)
+    };
+    assert_needs("wallet-lets-a-note-lift-a-move", Promise::W3, story, is_saved);
+}
+
+#[test]
+fn a_link_vouches_for_nothing_once_it_is_disowned() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.pay_as_before("rent", SIDE)?;
+        world.move_account(&mut Past::default(), SIDE)?;
+        world.signers[SIDE].formers.clear();
+        world.upgrade()?;
+        let link = world.name_heir(world.address(MAIN), world.address(SIDE), None)?;
+        world.serve(0)?;
+        world.disowned.push(link);
+        world.serve(0)?;
+        world.pay(0, "rent", SIDE)
+    };
+    let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::UnlistedFormer(..))));
+    assert_needs("wallet-keeps-disowned-vouches", Promise::W1, story, is_barred);
+}
+
+#[test]
+fn a_disowned_payment_gives_way_to_the_cancellation_in_a_book_that_is_joined() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.invoice("rent", 5);
+    for account_at in [MAIN, SIDE] {
+        world.start(account_at, Role::Service, vec![account(account_at)]);
+    }
+    assert!(has_ended(Unpaid::Cancelled)(&world.cancel(SIDE, "rent")?));
+    world.pay_as_thief("rent")?;
+    world.rekey(SIDE, Some(world.address(MAIN)))?;
+    world.disowned = world.invoices.all["rent"].loot.clone();
+    world.serve(0)?;
+    let reply = world.look(0, "rent")?;
+    assert!(has_ended(Unpaid::Cancelled)(&reply));
+    assert_eq!(reply.unwrap().other_payments, world.disowned);
+    Ok(())
+}
+
+#[test]
+fn a_status_that_was_told_stays_when_a_book_with_an_older_ending_is_joined() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        world.link_as_thief(
+            world.address(SIDE),
+            Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle),
+        )?;
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.serve(0)?;
+        world.look(0, "rent")
+    };
+    assert_needs("wallet-takes-back-an-ending", Promise::W2, story, has_ended(Unpaid::Cancelled));
+}
