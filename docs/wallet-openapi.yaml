@@ -548,6 +548,7 @@ components:
         earlier_head: { $ref: "#/components/schemas/Hash", description: "If it ended in an earlier head: that one, to which `transfer`, `snapshot` and `payout` belong." }
         sub: { $ref: "#/components/schemas/Sub", description: If `from` is a sub-account. }
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of, or whose ending only its `created_at` could confirm." }
+        other_payments: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Up to 8 transfers by which another holder of the keys has paid under this id, besides its ending. Look at them before you pay again." }
         status:
           description: A `stopped` id is not paid from now on, but the wallet cannot tell whether it was paid before, mostly because history is gone.
           enum: [pending, saved, cancelled, failed, stopped]
@@ -627,7 +628,7 @@ components:
         payments: { type: array, items: { $ref: "#/components/schemas/Incoming" } }
         next: { type: string, description: The next request's `from`. It moves on even if nothing was found. }
         caught_up: { type: boolean }
-        left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history does not show when they were given up." }
+        left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history does not show when they were given up, or only the book calls them former." }
     Statement:
       type: object
       required: [lines, balance, next, caught_up]
@@ -730,7 +731,7 @@ components:
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
         cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }
         failed: { $ref: "#/components/schemas/Count" }
-        conflicts: { $ref: "#/components/schemas/Count", description: Times that another holder of the wallet's keys took its entries or wrote into its book. }
+        conflicts: { $ref: "#/components/schemas/Count", description: Times that another holder of the wallet's keys took its entries or wrote into its book or paid an id that had ended. }
         merges: { $ref: "#/components/schemas/Count" }
         history_gone_until:
           type: [string, "null"]
@@ -754,6 +755,7 @@ components:
         webhook_cursor: { type: [string, "null"], description: How far its incoming payments have been posted. }
         sub_accounts_cursor: { type: [string, "null"], description: The same for its sub-accounts. }
         former_cursors: { type: object, additionalProperties: { type: string }, description: The same for each former address. }
+        unlisted_formers: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Up to 64 addresses that the book calls former ones, and that neither the file nor the journal lists. A thief can write that, so they are in no feed." }
     ErrorBody:
       type: object
       required: [error]

@@ -28,12 +28,20 @@ pub async fn list(service: &ServiceState, account: Address, part: Part) -> Resul
     Ok(found)
 }
 
-/// Warns of each once.
+/// Warns of each once, and of each address that only the book calls former.
 pub async fn warn_of_all(service: &ServiceState) -> Option<()> {
-    let mut told = HashSet::new();
+    let (mut told, mut named) = (HashSet::new(), HashSet::new());
     loop {
         let mut open = HashSet::new();
         for (name, account) in &service.accounts {
+            let address = account.address;
+            let unlisted = service.core.inspect(move |it| it.unlisted_formers(address)).await?;
+            for former in unlisted.into_iter().filter(|it| named.insert(*it)) {
+                warn!(
+                    account = name, %former,
+                    "the book calls this a former address, and the feed leaves it out: list it as `former` if it was yours"
+                );
+            }
             let offers = list(service, account.address, Part::All).await.unwrap_or_else(|why| {
                 debug!("no member lists the offers of former addresses: {why:#}");
                 open.extend(&told);
@@ -52,6 +60,5 @@ pub async fn warn_of_all(service: &ServiceState) -> Option<()> {
         }
         told = open;
         sleep(INTERVAL).await;
-        service.core.inspect(|_| ()).await?;
     }
 }

@@ -14,7 +14,7 @@ use headwater_book::old::Memo;
 use headwater_book::{Event, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
-use headwater_format::{Address, Asset, HeadId, TransferId};
+use headwater_format::{Address, Asset, HeadId, TransferId, Unproven};
 use headwater_http::retry::Retry;
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 use tokio::sync::{mpsc, watch};

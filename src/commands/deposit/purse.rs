@@ -234,7 +234,7 @@ impl Purse {
     /// which brings the others' change.
     pub async fn view_for_retry(&mut self, needs: Amounts) -> Result<HeadView> {
         for (asset, amount) in needs.iter() {
-            if total(&self.coins(asset).await?) < amount {
+            if total(&self.coins(self.address, asset).await?) < amount {
                 self.taken.clear();
                 return Ok(self.views.next().await);
             }
@@ -242,8 +242,8 @@ impl Purse {
         self.look().await
     }
 
-    async fn coins(&self, asset: Asset) -> Result<Vec<Unspent>> {
-        let entries = self.ledger().all_entries(&self.address, asset).await?.into_iter();
+    async fn coins(&self, address: Address, asset: Asset) -> Result<Vec<Unspent>> {
+        let entries = self.ledger().all_entries(&address, asset).await?.into_iter();
         let free = entries.filter(|it| !self.taken.contains(&it.id));
         Ok(free.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect())
     }
@@ -298,7 +298,23 @@ impl Purse {
         view: &HeadView,
     ) -> Result<Body> {
         let (address, mut needed) = (self.address, operation.locked_value());
-        needed.add(Asset::COIN, fee);
+        let owner = Address::owner_only(address.owner);
+        // An offline key is taken to be the owner's once the head has replaced the other.
+        let is_owner = match &self.key {
+            Some(key) => key.public() == address.owner,
+            None => matches!(&operation, Operation::Deposit(it) if it.refund == owner),
+        };
+        // So all that an address has can be moved away from a stolen key.
+        let owner_pays = is_owner
+            && address != owner
+            && total(&self.coins(address, Asset::COIN).await?)
+                < needed.of(Asset::COIN) + u128::from(fee);
+        if !owner_pays {
+            needed.add(Asset::COIN, fee);
+        }
+        let own_parts = needed.iter().map(|(asset, needs)| (address, asset, needs));
+        let parts =
+            Vec::from_iter(own_parts.chain(owner_pays.then_some((owner, Asset::COIN, fee.into()))));
         let mut body = Body {
             fee,
             valid_from: Some(view.last_final.height),
@@ -306,8 +322,8 @@ impl Purse {
             operation: Some(operation.into()),
             ..Body::new(Vec::new(), Vec::new())
         };
-        for (asset, needs) in needed.iter() {
-            let coins = self.coins(asset).await?;
+        for (address, asset, needs) in parts {
+            let coins = self.coins(address, asset).await?;
             let has = total(&coins);
             let Some(coins) = select_coins(coins, needs) else {
                 ensure!(

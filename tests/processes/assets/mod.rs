@@ -2,6 +2,7 @@
 
 mod commands;
 mod offers;
+mod rescues;
 mod wallets;
 
 use std::path::PathBuf;

@@ -77,15 +77,21 @@ async fn its_journal_keeps_its_ids_its_pending_order_its_posts_and_its_readers_p
     resend_all(&old, &wallet).await?;
     assert_eq!(wallet.get("/v1/status", |_| true).await?["journal_damage"], json!([]));
 
-    // The book now has all that the journal and `former` said.
+    // The book now has all the ids, but only `former` puts an address into the feed.
     wallet.process.stop().await?;
+    let mut accounts = None;
     configure(&old, |config| {
+        accounts = Some(config["accounts"].clone());
         drop_former(config);
         config["journal"] = "new-journal".into();
     })?;
     run(&old.files.path("wallet"), "wallet init");
     let wallet = Wallet::start(&old, "new-journal").await?;
     resend_all(&old, &wallet).await?;
+    assert_eq!(feed(&wallet, "1").await?, "posted unposted");
+    wallet.process.stop().await?;
+    configure(&old, |config| config["accounts"] = accounts.unwrap())?;
+    let wallet = Wallet::start(&old, "new-journal").await?;
     assert_eq!(feed(&wallet, "1").await?, "funds before posted unposted");
     Ok(())
 }

@@ -356,6 +356,13 @@ async fn a_new_address_loses_none_of_the_old_ones_payments_and_credits_none_of_i
     config["accounts"]["desk"] = json!({ "key": "../new.key" });
     let second = firm.serve("second", &config, init).await;
     second.status_when(|it| it["role"] == "paying").await;
+    assert_eq!(names(&listed(&second, &mut "0".into()).await), ["late"]);
+    second
+        .status_when(|it| it["accounts"]["desk"]["unlisted_formers"] == json!([firm.account]))
+        .await;
+    config["accounts"]["desk"]["former"] = json!([firm.account]);
+    second.restart_with(&config).await;
+    second.status_when(|it| it["role"] == "paying").await;
     assert_eq!(names(&listed(&second, &mut "0".into()).await), ["received", "unread", "late"]);
 
     // A customer's money is credited when it comes in, and not again when it is moved.

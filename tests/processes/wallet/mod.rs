@@ -6,6 +6,7 @@ mod deposits;
 mod desk;
 pub mod feeds;
 pub mod firm;
+mod formers;
 mod hand_overs;
 mod incoming;
 mod joining;

@@ -20,7 +20,7 @@ use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use crate::support::*;
 
 /// A payment takes the account's smallest entry.
-async fn link_as_thief(firm: &Firm, at: MemberId, note: Note) {
+pub async fn link_as_thief(firm: &Firm, at: MemberId, note: Note) {
     let (net, book) = (&firm.net, firm.account);
     let client = net.client(at).unwrap();
     let (mut inputs, mut outputs) = (vec![], vec![]);

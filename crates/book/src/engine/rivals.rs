@@ -10,13 +10,14 @@ use headwater_format::{Address, TransferId};
 use headwater_mutants::mutant;
 
 use super::Engine;
+use crate::memory::Spot;
 use crate::*;
 
 /// The turn of a link that was disowned when it was read.
 pub const DISOWNED_TURN: u64 = u64::MAX;
 
-/// Whether it is in this head, and its snapshot.
-type Moment = (bool, u64);
+/// Whether it is in this head, its snapshot, and whether it is at the end of that.
+type Moment = (bool, u64, bool);
 
 impl<R: Rows> Engine<R> {
     /// Endings are not always read in order. Payments that give way stay among the rivals.
@@ -94,9 +95,7 @@ impl<R: Rows> Engine<R> {
             _ if !matches!(link.origin, Origin::Link { .. }) => false,
             _ if mutant("wallet-believes-links-before-an-adoption") => false,
             _ if mutant("wallet-orders-books-by-adoption") => false,
-            _ if self.is_before_adoptions(link) || mutant("wallet-dates-strangers-endings") => {
-                rival.is_older_than(link)
-            }
+            _ if mutant("wallet-dates-strangers-endings") => rival.is_older_than(link),
             (Some(rivals), Some(links)) => rivals < links,
             _ => false,
         }
@@ -106,31 +105,43 @@ impl<R: Rows> Engine<R> {
     fn counts_from(&self, record: &Record) -> Option<Moment> {
         let source = self.source_of(record)?;
         if self.is_firms(source) {
-            return Some((record.head.is_none(), record.snapshot?));
+            let spot =
+                if record.is_stopped() { None } else { self.completion_after(source, record.spot) };
+            return Some((record.head.is_none(), spot.or(record.snapshot)?, spot.is_some()));
         }
-        let (mut seen, mut unseen, mut moments) =
-            (BTreeSet::from([source]), vec![source], Vec::new());
-        while let Some(next) = unseen.pop() {
-            for (by, intake) in &self.sources[next].intakes {
+        let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
+        let mut unseen = vec![(source, record.spot.snapshot)];
+        while let Some((next, snapshot)) = unseen.pop() {
+            for (by, intake) in
+                self.sources[next].intakes.iter().filter(|it| snapshot <= it.1.through)
+            {
                 let book = Source::Book(*by);
                 if self.is_firms(book) {
-                    moments.push((by.head == self.head(), intake.spot.snapshot));
+                    moments.push((by.head == self.head(), intake.spot.snapshot, false));
                 } else if seen.insert(book) {
-                    unseen.push(book);
+                    unseen.push((book, intake.spot.snapshot));
                 }
             }
         }
         moments.into_iter().min()
     }
 
-    /// A wallet pays and cancels nothing before its book has adopted the memos of its own address.
-    fn is_before_adoptions(&self, link: &Record) -> bool {
-        let Some(source @ Source::Book(book)) = self.source_of(link) else { return false };
-        let intake = self.sources.get(Source::Memos(book)).and_then(|it| it.intakes.get(&book));
-        self.sources[source].whole.is_none()
-            && !link.is_stopped()
-            && intake.is_some_and(|it| link.spot < it.spot)
-            && self.is_firms(source)
+    /// The snapshot in which the book's adoptions were complete, if that was after this link. Its own
+    /// memos, or a book that has them, go last, and
+    /// no wallet pays or cancels before that, so such a link counts only from then.
+    fn completion_after(&self, source: Source, link: Spot) -> Option<u64> {
+        let Source::Book(book) = source else { return None };
+        let has_memos =
+            |adopted| self.sources.is_reached(Source::Memos(book), |it, _| it == adopted, |_| true);
+        let intakes = self
+            .sources
+            .iter()
+            .filter_map(|(it, progress)| Some((it, progress.intakes.get(&book)?)));
+        let is_it = |it: Source| {
+            it == Source::Memos(book) || (it != source && self.is_firms(it) && has_memos(it))
+        };
+        let spot = intakes.filter(|it| is_it(it.0)).map(|it| it.1.spot).min()?;
+        (self.sources[source].whole.is_none() && link < spot).then_some(spot.snapshot)
     }
 
     /// Whether one wallet had both sources, and so would not have paid after that rival.
@@ -141,17 +152,19 @@ impl<R: Rows> Engine<R> {
             return false;
         };
         let had_book = match earlier {
-            Source::Book(by) => self
-                .sources
-                .get(Source::Memos(book))
-                .is_some_and(|it| it.adopted_by.contains_key(&by)),
+            Source::Book(_) => {
+                self.sources.is_reached(Source::Memos(book), |it, _| it == earlier, |_| true)
+            }
             _ => self.sources[earlier].memos.is_served,
         };
         let is_former = earlier
             .scope()
             .is_some_and(|it| self.present(it.account) == self.present(book.account));
         !rival.is_stopped()
-            && (had_book || is_former || self.is_before_adoptions(link) || !self.is_firms(later))
+            && (had_book
+                || is_former
+                || self.completion_after(later, link.spot).is_some()
+                || !self.is_firms(later))
     }
 
     /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an

@@ -99,10 +99,11 @@ impl<R: Rows> Engine<R> {
         }
         let is_first = !shown.is_stopped() && self.doubt_of(shown, created_at_ms).is_none();
         let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
+        let may_have_ended_there = (is_foreign && shown.is_paid())
+            || shown.rivals.iter().any(|it| it.head.is_some() && it.is_paid());
         Ok(first_ms.is_some()
             && self.may_have_failed_before(first_ms)
-            && (!self.is_contested(shown)
-                || (is_foreign && !shown.is_paid() && shown.rivals.is_empty()))
+            && !may_have_ended_there
             && (is_first || self.doubt(first_ms).is_none()))
     }
 }

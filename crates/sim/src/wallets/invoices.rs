@@ -298,8 +298,7 @@ impl World {
             Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
                 let is_first_loot = invoice.is_thiefs()
                     && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
-                let is_copy = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
-                    && !invoice.has_failed_before;
+                let is_copy = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());

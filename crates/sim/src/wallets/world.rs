@@ -257,7 +257,7 @@ impl World {
     }
 
     /// On whatever its disk has.
-    pub fn start(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
+    pub fn start(&mut self, index: usize, role: Role, mut signers: Vec<Signer>) {
         self.trace(|| format!("wallet {index} starts as {role:?} with {} accounts", signers.len()));
         let (head, disk) = (self.head.id, self.wallets[index].disk.clone());
         disk.0.borrow_mut().failure = None;
@@ -281,6 +281,18 @@ impl World {
         disk.0.borrow_mut().orders = order_log::commit(head, 0, &tasks);
         // A command has no file of orders.
         let tasks = if role == Role::Command { Vec::new() } else { tasks };
+        // The shell does not start unless the file lists the address of each pending order.
+        for signer in &mut signers {
+            let known = self
+                .signers
+                .iter()
+                .filter(|it| it.address == signer.address)
+                .flat_map(|it| &it.formers);
+            let orders = || tasks.iter().filter_map(|it| it.order.as_ref());
+            if known.clone().any(|former| orders().any(|it| it.from.account() == *former)) {
+                signer.formers = known.copied().collect();
+            }
+        }
         let config = Config {
             role,
             signers: signers.clone(),

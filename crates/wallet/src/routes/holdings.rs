@@ -70,7 +70,12 @@ async fn offers(
     let _turn = READS.acquire().await;
     let ask = |it: Node| async move { Ok(it.client.offers(&address, page.clone()).await?) };
     let found = service.core.members.ask(ask).await.map_err(unanswered)?;
-    let offers = found.offers.iter().map(|it| Offer::new(it.offered(), &service.manifest()));
+    let mut offers = Vec::from_iter(found.offers.iter().map(OpenOffer::offered));
+    if found.next.is_none() {
+        let formers = crate::former_offers::list(&service, address.account(), part).await;
+        offers.extend(formers.map_err(unanswered)?);
+    }
+    let offers = offers.into_iter().map(|it| Offer::new(it, &service.manifest()));
     Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| it.to_string()) }))
 }
 

@@ -197,6 +197,7 @@ fn a_strangers_book_of_the_last_head_that_a_thief_adopts_is_not_believed() {
         let of = Scope { head: world.head.id, account: account(2).address };
         world.link_as_thief(of.account, Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
         world.invoices.all.get_mut("rent").unwrap().ended_ms = None;
+        world.wait(1)?;
         world.settle();
         // So that the operator does not list it.
         let planted = world.head.links.remove(&of.account).unwrap();

@@ -1,0 +1,57 @@
+//! Addresses that an account has had, or that a thief says it has had.
+
+use headwater_format::Address;
+use headwater_wallet::engine::{Note, Scope, Vouches};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::desk::Desk;
+use super::firm::{FUNDS, Firm};
+use super::thieves::link_as_thief;
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_thiefs_notes_put_no_address_into_the_feed() {
+    let firm = Firm::start(FUNDS).await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let own = desk.account("thief", 9000).await;
+    assert_eq!(firm.pay("before", 1).await["status"], "saved");
+    let of = Scope { head: firm.net.plan().manifests[0].head_id(), account: own };
+    for heir in [None, Some(firm.account)] {
+        let note = Note::Memos { of, heir, digest: None, vouches: Vouches::ALL };
+        link_as_thief(&firm, member(0), note).await;
+    }
+    firm.status_when(|it| it["accounts"]["desk"]["unlisted_formers"] == json!([own])).await;
+    desk.run(&format!("pay {} 300 --id gift --key thief.key", firm.account)).unwrap();
+    let has_gift = |it: &Value| {
+        it["payments"].as_array().is_some_and(|all| all.iter().any(|it| it["amount"] == "300"))
+    };
+    let page = firm.until(Method::GET, "/v1/incoming", &Value::Null, has_gift).await;
+    let items = page["payments"].as_array().unwrap().iter();
+    let items =
+        Vec::from_iter(items.map(|it| format!("{} {}", text(&it["kind"]), text(&it["amount"]))));
+    assert_eq!(items, [format!("received {FUNDS}"), "received 300".into()]);
+    assert_eq!(page["left_out"], json!([own]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_former_addresss_offer_is_listed_and_is_taken_back_once_that_is_an_account_again() {
+    let firm = Firm::start(FUNDS).await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let new: Address = desk.account("new", 100).await;
+    let until = firm.net.ledger_client().info().await.unwrap().final_height + 150;
+    let order = json!({ "id": "stay", "to": firm.payee, "amount": "600", "until": until });
+    let made = firm.until(Method::POST, "/v1/reservations", &order, |it| it["final"] == true).await;
+    firm.process.stop().await.unwrap();
+    firm.as_owner(&format!("{} --book {new}", firm.account)).unwrap();
+    let mut config = firm.config.clone();
+    config["accounts"] = json!({ "till": { "key": "../new.key", "former": [firm.account] } });
+    firm.restart_with(&config).await;
+    let listed = firm.until(Method::GET, "/v1/offers", &Value::Null, |it| it["offers"].is_array());
+    assert_eq!(listed.await["offers"], json!([made["offer"]]));
+
+    config["accounts"] =
+        json!({ "till": { "key": "../new.key" }, "desk": firm.config["accounts"]["desk"] });
+    firm.restart_with(&config).await;
+    firm.status_when(|it| it["accounts"]["desk"]["available"] == *FUNDS.to_string()).await;
+}
