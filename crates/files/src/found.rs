@@ -27,8 +27,10 @@ impl<T> Found<T> {
         };
         match error.downcast_ref::<io::Error>().map(io::Error::kind) {
             Some(ErrorKind::NotFound) => Ok(Self::Missing),
+            // Decoders give the first two.
+            Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::IsADirectory)
+            | None => Ok(Self::Damaged(error)),
             Some(_) => Err(error),
-            None => Ok(Self::Damaged(error)),
         }
     }
 }
@@ -43,5 +45,10 @@ fn only_a_file_that_was_read_can_be_damaged() {
     assert!(matches!(read(&path), Ok(Found::Damaged(_))));
     std::fs::write(&path, "7").unwrap();
     assert!(matches!(read(&path), Ok(Found::Is(7))));
-    assert!(read(folder.path()).is_err());
+    assert!(matches!(read(folder.path()), Ok(Found::Damaged(_))));
+    let undecodable = headwater_format::decode::<u64>(&[1]).map_err(Error::from);
+    assert!(matches!(Found::of(undecodable), Ok(Found::Damaged(_))));
+    let unreadable = folder.path().join("loop");
+    std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
+    assert!(read(&unreadable).is_err());
 }

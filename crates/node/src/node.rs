@@ -176,7 +176,8 @@ async fn start(
     fill_from_aside(&stored.db, membership.manifest.subscribe())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
     let had_errors = config.group.is_none() && (kit_file.is_unread() || stored.summary.is_damaged);
-    let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
+    let plain_cursors_until =
+        storage::first_round_since_upgrade(&config.data, stored.db.rounds().end);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
 

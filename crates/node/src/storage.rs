@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use headwater_files::{Readers, make_way, read_json, replace};
+use headwater_files::{Found, Readers, make_way, read_json, replace};
 use headwater_format::{Certificate, HeadId};
 use headwater_head::Event;
 use headwater_store::{Database, Log, ReadOnlyDisk, Summary, read_log_alone};
@@ -59,13 +59,36 @@ pub fn may_trail_kit(config: &Config, head: HeadId) -> bool {
 }
 
 /// The first round that no release before 0.6.0 can have served from this folder.
-pub fn first_round_since_upgrade(data: &Path, stored: &Stored) -> u64 {
+pub fn first_round_since_upgrade(data: &Path, next_round: u64) -> u64 {
     let path = data.join(UPGRADE_FILE);
-    read_json(&path).unwrap_or_else(|_| {
-        let first = stored.db.rounds().end;
+    let note = |first: u64| {
         // If this fails, the next start tries again.
         let _ = make_way(&path, || false)
             .and_then(|()| replace(&path, format!("{first}\n"), Readers::OwnerOnly));
         first
-    })
+    };
+    // A later round than the true one would let limited tokens count other accounts' payments.
+    let unknown = |why: anyhow::Error| {
+        tracing::warn!("limited tokens' cursors from before 0.6.0 are refused: {why:#}");
+        0
+    };
+    match Found::of(read_json(&path)) {
+        Ok(Found::Is(first)) => first,
+        Ok(Found::Missing) => note(next_round),
+        Ok(Found::Damaged(why)) => note(unknown(why)),
+        Err(why) => unknown(why),
+    }
+}
+
+#[test]
+fn the_round_of_the_upgrade_is_never_moved_up() {
+    let data = tempfile::tempdir().unwrap();
+    let (path, first) =
+        (data.path().join(UPGRADE_FILE), |next| first_round_since_upgrade(data.path(), next));
+    assert_eq!([first(5), first(9)], [5, 5]);
+    std::fs::write(&path, "x").unwrap();
+    assert_eq!(first(9), 0);
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(first(9) == 0 && path.is_symlink());
 }

@@ -3,9 +3,10 @@
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use headwater_files::{
-    Readers, SETTLEMENT_FILE, Settlement, pretty_json, read_json, read_manifest, replace, write_new,
+    Found, Readers, SETTLEMENT_FILE, Settlement, pretty_json, read_json, read_manifest, replace,
+    write_new,
 };
 use headwater_format::{Ancestor, AppliedRound, Certificate, Header, Manifest, Round, decode};
 use headwater_store::{PartName, decode_part, encode_part};
@@ -62,12 +63,14 @@ impl Archive {
         }
         let mut archive = Self { folder: folder.into(), manifest, files, last: None, settled };
         // A member writes its last part anew if the final round came with no certificate.
-        let is_whole = |file: &(_, _)| {
-            archive.read(file).is_ok_and(|it| it.last().is_some_and(|it| it.certificate.is_some()))
-        };
-        if let Some(whole) = twins.into_iter().find(is_whole) {
-            archive.files.pop();
-            archive.files.push(whole);
+        for twin in twins {
+            if let Found::Is(rounds) = Found::of(archive.read(&twin))?
+                && rounds.last().is_some_and(|it| it.certificate.is_some())
+            {
+                archive.files.pop();
+                archive.files.push(twin);
+                break;
+            }
         }
         for file in archive.files.iter().rev() {
             let certified = archive.read(file)?.into_iter().rfind(|it| it.certificate.is_some());
@@ -170,7 +173,8 @@ impl Archive {
             false => decode_part(&bytes).map(|(_, rounds)| rounds).map_err(Into::into),
         };
         let damaged = || format!("{} is damaged: restore it from a backup", path.display());
-        let mut rounds = rounds.with_context(damaged)?;
+        // A decoder's error must not pass for the disk's.
+        let mut rounds = rounds.map_err(|why| anyhow!("{why:#}")).with_context(damaged)?;
         ensure!(
             rounds.iter().map(|round| round.header.number).eq(numbers.clone()),
             "{} does not hold the snapshots that its name says",

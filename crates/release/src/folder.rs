@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, pretty_json, read_json, remove, replace};
+use headwater_files::{Found, Readers, pretty_json, read_json, remove, replace};
 use headwater_format::SecretKey;
 use tokio::task::spawn_blocking;
 
@@ -33,18 +33,26 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             files => files.with_context(|| format!("cannot read {}", self.0.display()))?,
         };
-        let mut all: Vec<_> = files.filter_map(|file| Program::at(file.ok()?.path())).collect();
+        let mut all = Vec::new();
+        for file in files {
+            all.extend(Program::at(file?.path()));
+        }
         all.sort();
         Ok(all)
     }
 
     /// One that is lost or damaged comes again from the other members.
-    pub(crate) fn agreement(&self) -> Option<Agreement> {
-        read_json(&self.0.join(AGREEMENT_FILE)).ok()
+    pub(crate) fn agreement(&self) -> Result<Option<Agreement>> {
+        match Found::of(read_json(&self.0.join(AGREEMENT_FILE)))? {
+            Found::Is(agreement) => return Ok(Some(agreement)),
+            Found::Missing => {}
+            Found::Damaged(why) => tracing::error!("the agreement on a release is lost: {why:#}"),
+        }
+        Ok(None)
     }
 
-    fn agreed(&self) -> Option<Release> {
-        self.agreement()?.question.release.parse().ok()
+    fn agreed(&self) -> Result<Option<Release>> {
+        Ok(self.agreement()?.and_then(|it| it.question.release.parse().ok()))
     }
 
     pub(crate) fn write(&self, agreement: &Agreement) -> Result<()> {
@@ -71,7 +79,7 @@ impl Folder {
         let release = Image::of_file(draft.to_path_buf()).check_data(target).await;
         let release = release.with_context(|| binary.display().to_string())?;
         ensure!(
-            release > *own && Some(&release) >= self.agreed().as_ref(),
+            release > *own && Some(&release) >= self.agreed()?.as_ref(),
             "it is release {release}, which is not later than the one in use. Run this command with the \
              program that is installed now"
         );
@@ -90,13 +98,16 @@ impl Folder {
 
     /// A yes that is under way may complete an agreement, and the head would stall without the program.
     async fn withdraw(&self, is_meant: impl Fn(&Program) -> bool) -> Result<Vec<Program>> {
-        let is_spare = |it: &Program| is_meant(it) && Some(&it.release) > self.agreed().as_ref();
+        let is_meant = &is_meant;
+        let is_spare_after = |agreed: Option<Release>| {
+            move |it: &Program| is_meant(it) && Some(&it.release) > agreed.as_ref()
+        };
         let withheld = self.0.join(WITHHELD_FILE);
-        if self.programs()?.iter().any(is_spare) {
+        if self.programs()?.iter().any(is_spare_after(self.agreed()?)) {
             replace(&withheld, "", Readers::Anyone)?;
             tokio::time::sleep(LAST_YES_LIFE).await;
         }
-        let removed = self.remove_if(is_spare)?;
+        let removed = self.remove_if(is_spare_after(self.agreed()?))?;
         withheld.exists().then(|| remove(&withheld)).transpose()?;
         Ok(removed)
     }
@@ -116,9 +127,17 @@ impl Folder {
         let folder = self.clone();
         let find = move || {
             let agreed = folder.agreed()?;
-            folder.programs().ok()?.into_iter().find(|it| it.release == agreed)
+            anyhow::Ok(
+                folder.programs()?.into_iter().find(|it| Some(&it.release) == agreed.as_ref()),
+            )
         };
-        let program = spawn_blocking(find).await.ok()?.filter(|it| it.release > *own)?;
+        // Those that have gone over tell this process again.
+        let found = spawn_blocking(find).await.ok()?.inspect_err(|why| {
+            tracing::error!(
+                "cannot tell whether the head has gone over to a later release: {why:#}"
+            );
+        });
+        let program = found.ok()?.filter(|it| it.release > *own)?;
         // The old release can still contest, so it is better than none.
         let complain = |why: &anyhow::Error| {
             tracing::error!("the head has gone over to release {}, but {why:#}", program.release);
@@ -137,4 +156,15 @@ impl Folder {
         }
         Some(image)
     }
+}
+
+#[tokio::test]
+async fn nothing_is_taken_back_while_the_agreement_cannot_be_read() {
+    let path = tempfile::tempdir().unwrap();
+    let (folder, agreement) = (Folder(path.path().into()), path.path().join(AGREEMENT_FILE));
+    let program = Program::named(&folder.0, "9.0.0".parse().unwrap(), b"", &SecretKey::generate());
+    std::fs::write(&program.path, b"").unwrap();
+    std::os::unix::fs::symlink(&agreement, &agreement).unwrap();
+    assert!(folder.take_back().await.is_err());
+    assert!(program.path.exists());
 }

@@ -82,13 +82,15 @@ impl Staging {
     }
 
     async fn keep_looking(self: Arc<Self>) -> Result<()> {
-        let tidy = |this: &Self| {
-            this.agreement.send_replace(this.folder.agreement());
-            let _ = this.folder.remove_if(|it| it.release < this.own);
-        };
-        self.on_disk(tidy).await?;
-        let mut marked_for = 1;
+        self.on_disk(|this| _ = this.folder.remove_if(|it| it.release < this.own)).await?;
+        let (mut marked_for, mut has_read_agreement) = (1, false);
         loop {
+            if !has_read_agreement
+                && let Ok(stored) = self.on_disk(|this| this.folder.agreement()).await?
+            {
+                self.agreement.send_modify(|known| *known = known.take().or(stored));
+                has_read_agreement = true;
+            }
             let keys = (self.fuel_keys)();
             if std::mem::replace(&mut marked_for, keys.len()) < keys.len() {
                 let mark_all = move |this: &Self| {

@@ -34,7 +34,7 @@ pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
 
 pub fn read(journal: &Path) -> Result<Vec<Archived>> {
     let path = journal.join(FILE);
-    let rows: Vec<_> = doubled::read_if_there(&path)?.unwrap_or_default();
+    let rows: Vec<_> = doubled::read(&path)?;
     let archived = |(head, folder, settled, settled_ms)| Archived {
         head,
         folder: OsString::from_vec(folder).into(),

@@ -166,7 +166,8 @@ impl Setup {
         );
         let (journal, named_payees) = (folder.join(file.journal), file.named_payees);
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        let remembered = keys::remembered(&journal);
+        let is_needed = file.accounts.values().any(|it| it.owner.is_some() && it.address.is_none());
+        let remembered = if is_needed { keys::remembered(&journal)? } else { BTreeMap::new() };
         for (name, account) in file.accounts {
             let signer = account.resolve(folder, head, remembered.get(&name));
             let signer = signer.with_context(|| format!("`accounts.{name}`"))?;

@@ -204,7 +204,7 @@ impl Setup {
         for OldJournal { folder, accounts, .. } in &mut journals {
             // A cache also has accounts that went to another wallet. One that was lost has none,
             // which does no harm where all ids are in doubt.
-            let last = keys::remembered(folder);
+            let last = keys::remembered(folder)?;
             if !last.is_empty() {
                 *accounts =
                     last.into_values().filter(|it| !is_whole || accounts.contains(it)).collect();
@@ -219,7 +219,7 @@ impl Setup {
             self.note_past(folder, &legacy)?;
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
             for OldJournal { folder: old_folder, contents: old, .. } in legacy.journals {
-                if let Err(why) = learnt::recall(&old_folder, &self.verifier) {
+                if let Some(why) = learnt::recall(&old_folder, &self.verifier)? {
                     warn!("the old journal's manifests are lost: {why:#}");
                 }
                 SubAccounts::inherit(&old_folder, folder, self.head)?;
@@ -242,7 +242,7 @@ impl Setup {
     /// A new key in the file would otherwise make a new account, with none of the old one's customers.
     fn require_addresses_of(&self, journal: &Path) -> Result<()> {
         let (listed, now) = (self.listed(), self.addresses());
-        for (name, old) in keys::remembered(journal) {
+        for (name, old) in keys::remembered(journal)? {
             ensure!(
                 listed.contains(&old) || now.get(&name).is_none_or(|it| it.owner != old.owner),
                 "`accounts.{name}` had the address {old} there. To keep it, give that as its \

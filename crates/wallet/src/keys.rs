@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use headwater_book::Bar;
+use headwater_files::Found;
 use headwater_format::Address;
 use headwater_http::retry::Retry;
 use tokio::time::sleep;
@@ -19,17 +20,36 @@ use crate::state::ServiceState;
 const FILE: &str = "accounts";
 const INTERVAL: Duration = Duration::from_millis(500);
 
-/// Each account's address at the last start, by name.
-pub fn remembered(journal: &Path) -> BTreeMap<String, Address> {
-    doubled::read(&journal.join(FILE)).unwrap_or_default()
+fn read(journal: &Path) -> Result<Found<BTreeMap<String, Address>>> {
+    Found::of(doubled::read(&journal.join(FILE)))
+}
+
+/// Each account's address at the last start, by name. Empty if no wallet has started here.
+pub fn remembered(journal: &Path) -> Result<BTreeMap<String, Address>> {
+    match read(journal)? {
+        Found::Is(addresses) => Ok(addresses),
+        Found::Missing => Ok(BTreeMap::new()),
+        Found::Damaged(why) => bail!(
+            "the journal has lost its accounts' addresses ({why:#}): give each account that has an \
+             `owner` its `address` in the wallet's file, and then delete the damaged file"
+        ),
+    }
 }
 
 /// Whether a wallet has started on this journal.
-pub fn has_run(journal: &Path) -> bool {
-    journal.join(FILE).exists()
+pub fn has_run(journal: &Path) -> Result<bool> {
+    Ok(!matches!(read(journal)?, Found::Missing))
 }
 
-pub fn remember(journal: &Path, addresses: &BTreeMap<String, Address>) -> Result<()> {
+/// Adds to `damage` if the file that it replaces is bad.
+pub fn remember(
+    journal: &Path,
+    addresses: &BTreeMap<String, Address>,
+    damage: &mut Vec<String>,
+) -> Result<()> {
+    if let Found::Damaged(why) = read(journal)? {
+        damage.push(format!("its list of addresses was bad, and was not needed ({why:#})"));
+    }
     doubled::write(&journal.join(FILE), addresses)
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_files::Found;
 use headwater_format::{Manifest, Unit};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -26,11 +27,14 @@ pub(crate) struct Learnt {
     pub earlier_units: Vec<Unit>,
 }
 
-/// Gives the verifier what that journal has, which may be an earlier head's.
-pub fn recall(journal: &Path, verifier: &Verifier) -> Result<()> {
-    let learnt = doubled::read_if_there(&journal.join(FILE))?;
-    learnt.into_iter().for_each(|learnt| verifier.recall(learnt));
-    Ok(())
+/// Gives the verifier what that journal has, which may be an earlier head's. Returns any damage.
+pub fn recall(journal: &Path, verifier: &Verifier) -> Result<Option<anyhow::Error>> {
+    match Found::of(doubled::read(&journal.join(FILE)))? {
+        Found::Is(learnt) => verifier.recall(learnt),
+        Found::Missing => {}
+        Found::Damaged(why) => return Ok(Some(why)),
+    }
+    Ok(None)
 }
 
 pub fn save(journal: &Path, learnt: &Learnt) -> Result<()> {

@@ -25,6 +25,8 @@ mod moving;
 mod nodes;
 mod partner;
 mod questions;
+#[cfg(test)]
+mod read_errors;
 mod readers;
 mod remote;
 mod report;

@@ -101,7 +101,7 @@ impl Setup {
                 return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
             }
             ensure!(
-                !keys::has_run(&self.journal),
+                !keys::has_run(&self.journal)?,
                 "the journal {name} lacks some of what is given now, and a wallet has run on \
                  it: stop that, name a new `journal` in its file, and run this again. Callers must \
                  then send again what is not final"

@@ -14,6 +14,7 @@ use headwater_book::old::Memo;
 use headwater_book::{Event, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
+use headwater_files::Found;
 use headwater_format::{Address, Asset, HeadId, TransferId, Unproven};
 use headwater_http::retry::Retry;
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
@@ -218,9 +219,11 @@ async fn insist(asker: Arc<Asker>, question: Question) {
     | Question::Spends { of: Scope { head, .. }, .. } = question
         && head != core.members.head
     {
-        let asker = asker.clone();
-        let reading = spawn_blocking(move || answer_from(&asker.archives, head, question));
-        return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
+        let read = || {
+            let (asker, question) = (asker.clone(), question.clone());
+            async move { spawn_blocking(move || answer_from(&asker.archives, head, question)).await? }
+        };
+        return core.tell(until_answered(read).await).await;
     }
     core.tell(until_answered(|| answer(&core.members, ahead, &question)).await).await
 }
@@ -234,20 +237,27 @@ async fn until_answered<T, Asking: Future<Output = Result<T>>>(ask: impl Fn() ->
     }
 }
 
-/// For a question about an earlier head.
-fn answer_from(archives: &[Archived], head: HeadId, question: Question) -> Event {
+/// For a question about an earlier head. An error says nothing of the archive, so ask again.
+pub(crate) fn answer_from(
+    archives: &[Archived],
+    head: HeadId,
+    question: Question,
+) -> Result<Event> {
     let Some(archived) = archives.iter().find(|it| it.head == head) else {
-        return Event::Unreadable;
+        return Ok(Event::Unreadable);
     };
     let read = |reader: Reader| match question {
         Question::Links { book, after, snapshot } => reader.links(book, after, snapshot),
         Question::Spends { of, first, .. } => reader.spends(of, first),
         _ => Ok(Event::Unreadable),
     };
-    archived.open().and_then(read).unwrap_or_else(|why| {
-        error!("cannot read an earlier head's archive, so its history counts as gone: {why:#}");
-        Event::Unreadable
-    })
+    let why = match Found::of(archived.open().and_then(read))? {
+        Found::Is(answer) => return Ok(answer),
+        Found::Missing => anyhow!("{} or a file in it is missing", archived.folder.display()),
+        Found::Damaged(why) => why,
+    };
+    error!("an earlier head's archive is lost, so its history counts as gone: {why:#}");
+    Ok(Event::Unreadable)
 }
 
 async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result<Event> {

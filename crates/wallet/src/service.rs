@@ -62,11 +62,11 @@ impl Service {
         })?;
         let (mut journal, contents) = Journal::open(&folder, head, &listed)?;
         let mut damage = contents.damage.clone();
-        let delivered = Delivered::read(&folder, &mut damage);
+        let delivered = Delivered::read(&folder, &mut damage)?;
         delivered.upgrade(&by_name, contents.old_addresses.iter().copied())?;
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
-        keys::remember(&folder, &by_name)?;
-        if let Err(why) = learnt::recall(&folder, &verifier) {
+        keys::remember(&folder, &by_name, &mut damage)?;
+        if let Some(why) = learnt::recall(&folder, &verifier)? {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
         }
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));

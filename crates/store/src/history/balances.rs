@@ -4,8 +4,6 @@
 //! is spelt in digits, which take the slice's place. Nothing makes them again if their run is lost.
 //! See `journal/decisions/statements.md`.
 
-use std::sync::Arc;
-
 use headwater_format::{Asset, Entry};
 
 use super::block::{Place, SLICE_BITS};
@@ -47,47 +45,38 @@ impl Balances {
     }
 }
 
-impl History {
-    /// The first round of `rounds` that has an amount under that key, and the amount.
-    fn next_amount(
-        &self,
-        key: Key,
-        rounds: std::ops::Range<u64>,
-    ) -> Result<Option<(u64, u64)>, HistoryError> {
-        let (mut from, mut end, mut found) = (Place::new(rounds.start, 0), rounds.end, None);
-        while from.round() < end {
-            let Some((places, until)) = self.next_places(key, from, 2 * DIGITS as usize)? else {
-                return Ok(None);
-            };
-            end = places.first().map_or(end, |first| end.min(first.round() + 1));
-            for place in places.into_iter().filter(|it| it.round() < end) {
-                let (at, digit) = (place.slice() >> DIGIT_BITS, place.slice() % (1 << DIGIT_BITS));
-                found.get_or_insert((place.round(), 0)).1 |=
-                    (digit as u64) << (at as u32 * DIGIT_BITS);
-            }
-            from = until;
-        }
-        Ok(found)
-    }
+fn amount_in(places: &[Place]) -> u64 {
+    let digit = |place: &Place| {
+        let (at, digit) = (place.slice() >> DIGIT_BITS, place.slice() % (1 << DIGIT_BITS));
+        (digit as u64) << (at as u32 * DIGIT_BITS)
+    };
+    places.iter().map(digit).fold(0, |amount, digit| amount | digit)
+}
 
+impl History {
     fn kept_balance(
         &self,
         keys: &[Key],
         first: u64,
         end: u64,
     ) -> Result<Option<(u64, u64)>, HistoryError> {
-        let mut from = first.clamp(1, end);
-        while let Some((round, snapshot)) = self.next_amount(Key::Balances, from..end)? {
-            // A volume may have this round, while a local run with no balances answers for it.
-            if snapshot >= first
-                && self.next_amount(Key::Balances, round..round + 1)? == Some((round, snapshot))
-            {
-                let amount = |key: &Key| {
-                    self.next_amount(*key, round..round + 1).map(|it| it.map_or(0, |it| it.1))
-                };
-                return Ok(Some((snapshot, keys.iter().map(amount).sum::<Result<_, _>>()?)));
+        let (mut from, keys) =
+            (Place::new(first.clamp(1, end), 0), [&[Key::Balances], keys].concat());
+        while from.round() < end
+            && let Some((markers, until)) = self.next_places(Key::Balances, from, 1)?
+        {
+            from = until;
+            let Some(round) = markers.first().map(|it| it.round()).filter(|it| *it < end) else {
+                continue;
+            };
+            // A run that was made again has the round and no balances. So a missing amount is 0
+            // only in the very run or volume that has the marker.
+            let found = self.places_from_one_index(&keys, round)?;
+            let (snapshot, amounts) = (amount_in(&found[0]), &found[1..]);
+            if snapshot >= first.max(1) {
+                return Ok(Some((snapshot, amounts.iter().map(|it| amount_in(it)).sum())));
             }
-            from = round + 1;
+            from = Place::new(round + 1, 0);
         }
         Ok(None)
     }
@@ -128,13 +117,6 @@ impl Database {
         if let Party::Account(account) = party {
             keys.push(Key::Balance(Party::Address(account), asset));
         }
-        loop {
-            let (index, volumes) = (history.index(), self.volumes());
-            let found = history.kept_balance(&keys, first, at.saved + 1)?;
-            // In a run that was made again meanwhile, a missing amount would pass for 0.
-            if Arc::ptr_eq(&index, &history.index()) && volumes == self.volumes() {
-                return Ok(found);
-            }
-        }
+        history.kept_balance(&keys, first, at.saved + 1)
     }
 }

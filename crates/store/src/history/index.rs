@@ -180,6 +180,24 @@ impl History {
         }))
     }
 
+    /// The places of each key in that round, all from one run or volume.
+    pub(super) fn places_from_one_index(
+        &self,
+        keys: &[Key],
+        round: u64,
+    ) -> Result<Vec<Vec<Place>>, HistoryError> {
+        let (index, places) = (self.index(), Place::new(round, 0)..Place::new(round + 1, 0));
+        let found = match index.runs.iter().find(|run| run.rounds().any(|it| it.contains(&round))) {
+            Some(run) => {
+                let read =
+                    |key: &Key| find(run, key.hash(index.secret), places.clone(), usize::MAX);
+                self.unless_damaged(run, keys.iter().map(read).collect())
+            }
+            None => self.places_from_one_volume(keys, places),
+        };
+        found.ok_or(HistoryError::NotHereYet)
+    }
+
     /// A run that fails a read is made again from the parts. It may also have been merged and removed meanwhile.
     pub(super) fn unless_damaged<T>(&self, run: &Arc<Run>, read: io::Result<T>) -> Option<T> {
         let runs = std::slice::from_ref(run);

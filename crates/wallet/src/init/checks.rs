@@ -22,7 +22,8 @@ impl Setup {
         };
         let Some(settled) = settled else { return Ok(()) };
         let folders = || legacy.journals.iter().map(|it| it.folder.as_path());
-        let posted = Vec::from_iter(folders().map(|it| Delivered::read(it, &mut Vec::new())));
+        let posted = folders().map(|it| Delivered::read(it, &mut Vec::new()));
+        let posted = posted.collect::<Result<Vec<_>>>()?;
         let behind =
             readers::unfinished(folders()).context("cannot read an old journal's `readers`")?;
         for (name, signer) in self.signers.iter().filter(|it| !credited.contains(it.0)) {

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use headwater_book::order_log::Damage;
 use headwater_book::{Cache, Task};
-use headwater_files::{Readers, create_folder};
+use headwater_files::{Found, Readers, create_folder};
 use headwater_format::{Address, HeadId};
 
 use crate::archives::{self, Archived};
@@ -218,10 +218,14 @@ impl Contents {
         if found.is_none() {
             cache.begin(head)?;
         }
-        let archives = archives::read(folder).unwrap_or_else(|why| {
-            damage.push(format!("its list of earlier heads' archives is lost ({why:#})"));
-            Vec::new()
-        });
+        let archives = match Found::of(archives::read(folder))? {
+            Found::Is(archives) => archives,
+            Found::Missing => Vec::new(),
+            Found::Damaged(why) => {
+                damage.push(format!("its list of earlier heads' archives is lost ({why:#})"));
+                Vec::new()
+            }
+        };
         // A cache that was set aside has lost this.
         archives.iter().try_for_each(|it| cache.note_earlier_settlement(it.settled_ms))?;
         Ok(Self {

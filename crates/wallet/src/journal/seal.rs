@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use headwater_files::{boot_id, make_way};
+use headwater_files::{Found, boot_id, make_way};
 use headwater_format::{Hash, hash_of};
 
 const FILE: &str = "seal";
@@ -24,11 +24,16 @@ impl Seal {
     /// never run under this release.
     pub fn open(folder: &Path, sum: Option<u128>) -> Result<Self> {
         let (path, boot) = (folder.join(FILE), boot_id().unwrap_or_default().into_bytes());
-        let is_intact = !path.exists() || fs::read(&path).is_ok_and(|it| it == stamp(&boot, sum).0);
+        let read = fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+        let (is_intact, found) = match Found::of(read)? {
+            Found::Is(bytes) => (bytes == stamp(&boot, sum).0, Some(bytes)),
+            Found::Missing => (true, None),
+            Found::Damaged(_) => (false, None),
+        };
         // The seal of another boot is just a hash, which is almost never text.
         let is_seal =
             |bytes: Vec<u8>| bytes.len() == size_of::<Hash>() && str::from_utf8(&bytes).is_err();
-        make_way(&path, || fs::read(&path).is_ok_and(is_seal))?;
+        make_way(&path, || found.is_some_and(is_seal))?;
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let seal = Self { file, boot, sum: sum.filter(|_| is_intact) };

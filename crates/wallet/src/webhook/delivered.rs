@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use headwater_client::api::HeadMark;
-use headwater_files::{Readers, make_way, read_json, replace};
+use headwater_files::{Found, Readers, make_way, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
 use headwater_store::Cursor;
@@ -37,16 +37,19 @@ pub struct Delivered {
 
 impl Delivered {
     /// Adds to `damage` if the file is bad.
-    pub fn read(journal: &Path, damage: &mut Vec<String>) -> Self {
+    pub fn read(journal: &Path, damage: &mut Vec<String>) -> Result<Self> {
         let path = journal.join(FILE);
-        let cursors = path.exists().then(|| read(&path)).transpose().unwrap_or_else(|why| {
-            damage.push(format!(
-                "{FILE} is bad ({why:#}), so every incoming payment is posted again"
-            ));
-            None
-        });
-        let cursors = Mutex::new(cursors.unwrap_or_default());
-        Self { path, cursors, posted: 0.into(), failures: 0.into() }
+        let cursors = match Found::of(read(&path))? {
+            Found::Is(cursors) => cursors,
+            Found::Missing => Cursors::new(),
+            Found::Damaged(why) => {
+                damage.push(format!(
+                    "{FILE} is bad ({why:#}), so every incoming payment is posted again"
+                ));
+                Cursors::new()
+            }
+        };
+        Ok(Self { path, cursors: cursors.into(), posted: 0.into(), failures: 0.into() })
     }
 
     /// Release 0.5.0 kept cursors by name, and not which address had the name. So the addresses that
@@ -143,7 +146,7 @@ mod tests {
         let position = HeadMark::of(headwater_format::HeadId([1; 32])).put_on(3000);
         write(&journal.path().join(FILE), &[(new.to_string(), format!("90.{position}"))].into())
             .unwrap();
-        let delivered = Delivered::read(journal.path(), &mut Vec::new());
+        let delivered = Delivered::read(journal.path(), &mut Vec::new()).unwrap();
         assert_eq!(
             [old, new].map(|it| delivered.place((it, Part::Own))),
             [None, Some(Cursor { snapshot: 90, position: 3000 })]
@@ -161,7 +164,7 @@ mod tests {
         let accounts = accounts.map(|(name, address)| (name.into(), address)).into();
         // By the second start, the journal knows the new address too.
         for known in [&[old, till, silent][..], &all] {
-            let delivered = Delivered::read(journal.path(), &mut Vec::new());
+            let delivered = Delivered::read(journal.path(), &mut Vec::new()).unwrap();
             delivered.upgrade(&accounts, known.iter().copied()).unwrap();
             let earliest = || Some("70".to_owned());
             assert_eq!(

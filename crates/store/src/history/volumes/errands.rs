@@ -114,6 +114,25 @@ impl History {
         Some(self.places_in(&self.volumes.with_round(from.round())?, key, from))
     }
 
+    /// Those of each key among `places`, which one volume must have. None until errands have run.
+    pub(in crate::history) fn places_from_one_volume(
+        &self,
+        keys: &[Key],
+        places: Range<Place>,
+    ) -> Option<Vec<Vec<Place>>> {
+        let volume = self.volumes.with_round(places.start.round())?;
+        let read = |key: &Key| {
+            let (mut found, mut from) = (Vec::new(), places.start);
+            while from < places.end {
+                let (some, until) = self.places_in(&volume, *key, from)?;
+                found.extend(some.into_iter().filter(|it| places.contains(it)));
+                from = until;
+            }
+            Some(found)
+        };
+        keys.iter().map(read).collect()
+    }
+
     /// The places of a transfer's id or a spent entry in the volumes that have rounds beyond `seen`,
     /// which then gets theirs. Also says whether all of them have answered. With no key, none does.
     pub(crate) fn shelved_places(
