@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
 use headwater_format::{
-    BadReceipt, Manifest, Offer, Receipt, Transfer, TransferId, reference_text,
+    Address, BadReceipt, Body, Manifest, Offer, Offered, Receipt, Transfer, TransferId,
+    reference_text,
 };
 use headwater_ledger_net::Stamp;
+use headwater_store::returned_amounts;
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -96,11 +98,31 @@ fn verify(
     let (id, head) = (receipt.id, manifest.head_id());
     let is_other = transfer.as_ref().is_some_and(|transfer| transfer.id() != id);
     ensure!(!is_other, "the receipt is NOT for that transfer, but for {id}");
-    let outputs = transfer.map(|it| it.body).or(receipt.transfer.clone()).map(|body| body.outputs);
+    let body = transfer.map(|it| it.body).or(receipt.transfer.clone());
+    let outputs = body.as_ref().map(without_returns);
     let mut text = format!(
         "valid: transfer {id} was saved in snapshot {snapshot} of head {}",
         fingerprint(head)
     );
+    let mut report =
+        json!({ "valid": true, "id": id, "head": head, "snapshot": snapshot, "outputs": outputs });
+    if let Some(body) = &body
+        && let Some(link) = body.link()
+        && let Some(ended @ Offered { entry, maker, asset, amount, offer }) = link.takes.as_deref()
+    {
+        let (unit, returned) = (manifest.unit(*asset), returned_amounts(body).iter().sum::<u64>());
+        let (amount, terms) = (unit.show(*amount), terms_of(manifest, maker, offer)?);
+        write!(text, "\n{} ends the offer {entry}: {amount} {terms}", link.from)?;
+        if returned > 0 {
+            write!(
+                text,
+                "\n{:>20}  goes back to its maker, and is no payment",
+                unit.show(returned)
+            )?;
+        }
+        report["ended"] =
+            json!({ "offer": ended, "by": link.from, "returned": returned.to_string() });
+    }
     // A wallet splits its change, which would bury the payment.
     let runs = outputs.as_deref().unwrap_or_default().chunk_by(|a, b| {
         a.offer.is_none() && *a == headwater_format::Output { amount: a.amount, ..b.clone() }
@@ -110,13 +132,7 @@ fn verify(
         write!(text, "\n{:>20}  ", manifest.unit(output.asset).show(amount))?;
         match output.offer.as_deref() {
             None => write!(text, "to {}", output.address)?,
-            Some(Offer { taker, price, until }) => {
-                write!(text, "offered by {} to {taker}", output.address)?;
-                price.iter().try_for_each(|it| {
-                    write!(text, " for {}", manifest.unit(it.asset).show(it.amount))
-                })?;
-                until.iter().try_for_each(|height| write!(text, " until block {height}"))?;
-            }
+            Some(offer) => text += &terms_of(manifest, &output.address, offer)?,
         }
         if output.to_main_ledger {
             text.push_str(" on the main ledger");
@@ -125,8 +141,25 @@ fn verify(
             write!(text, ", reference {reference:?}")?;
         }
     }
-    let report =
-        json!({ "valid": true, "id": id, "head": head, "snapshot": snapshot, "outputs": outputs });
     out.result(&report, text);
     Ok(())
+}
+
+/// What an offer gives back to its maker was the maker's own, so it must not pass for a payment.
+fn without_returns(body: &Body) -> Vec<headwater_format::Output> {
+    let mut outputs = body.outputs.clone();
+    outputs.iter_mut().zip(returned_amounts(body)).for_each(|(it, returned)| it.amount -= returned);
+    outputs.retain(|output| output.amount > 0);
+    outputs
+}
+
+fn terms_of(manifest: &Manifest, maker: &Address, offer: &Offer) -> Result<String> {
+    let mut text = format!("offered by {maker} to {}", offer.taker);
+    if let Some(price) = &offer.price {
+        write!(text, " for {}", manifest.unit(price.asset).show(price.amount))?;
+    }
+    if let Some(height) = offer.until {
+        write!(text, " until block {height}")?;
+    }
+    Ok(text)
 }

@@ -141,7 +141,8 @@ async fn write(
     let payment_ids = match args.wallet.as_ref().zip(args.wallet_token_file.as_ref()) {
         Some((url, token_file)) => {
             let wallet = RemoteWallet::new(url, token_file, args.wallet_ca_file.as_deref())?;
-            wallet.payment_ids(statement.snapshots()).await.context("--wallet")?
+            let ids = wallet.in_head(head).payment_ids(statement.snapshots()).await;
+            ids.context("--wallet cannot name this head's payments")?
         }
         None => Default::default(),
     };

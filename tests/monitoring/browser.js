@@ -30,6 +30,7 @@ export const operator =
       HEADWATER_LEDGER_URL: ledger_url,
       HEADWATER_TOKEN_FILE: member.token_file,
       HEADWATER_KEY_FILE: member.key_file,
+      HEADWATER_MANIFEST: `${dirname(member.key_file)}/manifest.json`,
       HOME: dirname(member.key_file),
     };
     return (await promisify(execFile)(process.env.HEADWATER_BIN, command, { env })).stdout;

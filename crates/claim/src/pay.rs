@@ -81,7 +81,8 @@ pub async fn pay_lists(
     let is_paid = |view: &HeadView| {
         view.head.as_ref().is_some_and(|head| {
             let count = head.certificate.header.withdrawals.count;
-            known.iter().all(|it| *it < count && !head.lists.contains_key(it))
+            known.iter().all(|it| *it < count)
+                && head.lists.values().all(|it| list(it.hash).is_none())
         })
     };
     let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
@@ -91,7 +92,10 @@ pub async fn pay_lists(
         ensure!(!offers.is_empty(), lacks_money(view.min_fee));
         Ok(offers)
     };
-    if !known.is_empty() {
+    // A list that no longer waits at the tip may still come back in a rollback.
+    let status = views.client().head(manifest.head_id()).await?;
+    let not_final = status.context("the main ledger has no such head")?.final_unpaid_lists;
+    if !known.is_empty() || not_final.iter().any(|it| !rest.contains(it)) {
         offer_until_final(views, view, is_paid, offers).await?;
     }
     Ok((known, rest))

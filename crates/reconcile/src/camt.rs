@@ -1,14 +1,16 @@
 //! Statements in ISO 20022 camt.053.001.08, which accounting programs import.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufWriter, Seek, Write};
 
 use anyhow::{Result, ensure};
-use headwater_format::{Header, TransferId, Unit, hash_of, reference_text};
+use headwater_format::{Address, Header, TransferId, Unit, hash_of, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
 use quick_xml::escape::escape;
 
+use crate::ending::{Ending, PaidOut};
 use crate::lines::Line;
 use crate::render::{name_of, time_of};
 
@@ -32,8 +34,8 @@ pub struct Camt<W> {
     /// The opening snapshot, and the first time that is known.
     opening: (u64, Option<Timestamp>),
     opening_balance: i128,
-    /// The last line's transfer, and how many lines of it came before.
-    last: (TransferId, u32),
+    /// The last line's transfer, and how many lines each address has had in it.
+    last: (TransferId, HashMap<Address, u32>),
 }
 
 impl<W: Write> Camt<W> {
@@ -55,10 +57,15 @@ impl<W: Write> Camt<W> {
     }
 
     pub fn line(&mut self, header: &Header, line: &Line, order_id: Option<&str>) -> Result<()> {
-        let (Line { kind, id, address, .. }, time) = (line, time_of(header).unwrap_or_default());
+        let Line { id, address, .. } = *line;
+        if self.last.0 != id {
+            self.last = (id, HashMap::new());
+        }
+        // Counted for each address, so the name does not depend on which others the statement has.
+        let count = self.last.1.entry(address).and_modify(|count| *count += 1).or_insert(0);
+        let own = short_id(&format!("{id} {address} {} {count}", self.unit.code));
+        let (kind, time) = (line.kind, time_of(header).unwrap_or_default());
         self.opening.1.get_or_insert(time);
-        self.last = (*id, if self.last.0 == *id { self.last.1 + 1 } else { 0 });
-        let own = short_id(&format!("{id} {address} {} {}", self.unit.code, self.last.1));
         let (family, side) =
             if line.amount < 0 { ("ICDT", "CdtrAcct") } else { ("RCDT", "DbtrAcct") };
         let party = match &line.counterparties[..] {
@@ -90,16 +97,34 @@ impl<W: Write> Camt<W> {
         )?)
     }
 
-    pub fn close(&mut self, party: Party, header: &Header, balance: i128) -> Result<()> {
+    pub fn close(&mut self, ending: Ending, header: &Header, mut balance: i128) -> Result<()> {
+        let Ending { holder, times: [from, to], paid_out } = ending;
+        let mut last_time = time_of(header);
+        // The account has the same id in the next head, where it opens on 0.
+        match paid_out {
+            PaidOut::NotYet => {}
+            PaidOut::BeforePeriod => (self.opening_balance, balance) = (0, 0),
+            PaidOut::InPeriod(settlement) => {
+                if balance != 0 {
+                    let line = Line::of_payout(ending.payout_id(header), holder.party(), balance);
+                    self.line(settlement, &line, None)?;
+                }
+                (balance, last_time) = (0, time_of(settlement));
+            }
+        }
         // With its sub-accounts, an account has other balances, so importers must see another.
-        let scope = if let Party::Account(_) = party { " and sub-accounts" } else { "" };
-        let party = &name_of(party).1;
+        let scope = if let Party::Account(_) = holder.party() { " and sub-accounts" } else { "" };
+        let party = &name_of(holder.party()).1;
         let (head, first, last) = (header.head, self.opening.0, header.number);
-        let to = time_of(header).unwrap_or_else(Timestamp::now);
-        let (from, id) = (
-            self.opening.1.unwrap_or(to),
-            format!("{head} {party}{scope} {} {first} {last}", self.unit.code),
-        );
+        // Importers skip an id that they know, so it covers all that was asked for.
+        let mut id = format!("{head} {party}{scope} {} {first} {last}", self.unit.code);
+        let mut own = Vec::from_iter(holder.own());
+        own.sort();
+        own.iter().for_each(|address| id += &format!(" {address}"));
+        [from, to].iter().for_each(|time| id += &format!(" {}", time.unwrap_or_default()));
+        id += if let PaidOut::NotYet = paid_out { "" } else { " paid out" };
+        let to = to.or(last_time.max(from)).unwrap_or_else(Timestamp::now);
+        let from = from.or(self.opening.1).unwrap_or(to);
         writeln!(
             self.out,
             "<Stmt><Id>{}</Id><FrToDt><FrDtTm>{from:.3}</FrDtTm><ToDtTm>{to:.3}</ToDtTm></FrToDt><Acct>{}</Acct>",

@@ -7,6 +7,7 @@ mod archiver;
 mod camt;
 mod chain;
 mod edge;
+mod ending;
 mod holder;
 mod lineage;
 mod lines;

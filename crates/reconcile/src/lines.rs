@@ -20,6 +20,28 @@ pub struct Line {
     pub is_by_other_side: bool,
 }
 
+impl Line {
+    /// The main ledger has paid the party's `balance` to its owner.
+    pub fn of_payout(id: TransferId, party: Party, balance: i128) -> Self {
+        let address = match party {
+            Party::Address(address) | Party::Account(address) => address,
+            Party::Owner(owner) => Address::owner_only(owner),
+            Party::Everyone => unreachable!("a statement has a holder"),
+        };
+        Self {
+            kind: "paid_out",
+            id,
+            place: 0,
+            address,
+            counterparties: vec![Address::owner_only(address.owner)],
+            amount: -balance,
+            reference: Vec::new(),
+            is_of_offers: false,
+            is_by_other_side: false,
+        }
+    }
+}
+
 /// For each transfer and address, their amounts add up to the change in that address's balance. An
 /// owner's total counts its open offers too, so only its lines show those.
 pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {

@@ -14,6 +14,7 @@ use serde_json::{json, to_writer};
 
 use crate::camt::{self, Camt};
 use crate::edge::Edge;
+use crate::ending::{Ending, PaidOut};
 use crate::holder::Holding;
 use crate::lines::Line;
 use crate::statement::Basis;
@@ -138,17 +139,29 @@ impl<W: Write + Send> Sheet<W> {
         is_own: bool,
         balance: Holding,
     ) -> Result<()> {
-        // So that no reader of `kind` or `amount` credits what others can take back.
-        let kind = if is_own { line.kind.into() } else { format!("others_{}", line.kind) };
         let mut amount = Holding::default();
         amount.add(is_own, line.amount);
+        self.write_line(header, line, is_own, amount, balance)
+    }
+
+    fn write_line(
+        &mut self,
+        header: &Header,
+        line: &Line,
+        is_own: bool,
+        amount: Holding,
+        balance: Holding,
+    ) -> Result<()> {
+        // So that no reader of `kind` or `amount` credits what others can take back.
+        let kind = if is_own { line.kind.into() } else { format!("others_{}", line.kind) };
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
         let payment_id =
             self.payment_ids.get(&(line.id, line.place)).filter(|_| !line.is_by_other_side);
         self.unknown_ids += u64::from(payment_id == Some(&None));
+        let known_id = payment_id.and_then(|id| id.as_deref());
         let payment_id = payment_id.map(|id| id.as_deref().unwrap_or(UNKNOWN_ID));
         match &mut self.kind {
-            Kind::Camt(camt) if is_own => camt.line(header, line, payment_id),
+            Kind::Camt(camt) if is_own => camt.line(header, line, known_id),
             Kind::Camt(_) => Ok(()),
             Kind::Table(table) => {
                 let counterparties: Vec<_> =
@@ -197,11 +210,29 @@ impl<W: Write + Send> Sheet<W> {
         }
     }
 
-    pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
+    /// The payout follows the closing balance, which is the one that the members signed.
+    pub(crate) fn close(&mut self, ending: Ending, header: &Header, edge: Edge) -> Result<()> {
+        let (party, others) = (ending.holder.party(), -edge.others_balance);
+        let line = Line::of_payout(ending.payout_id(header), party, edge.balance);
+        let settlement = match ending.paid_out {
+            PaidOut::InPeriod(settlement) if (line.amount, others) != (0, 0) => Some(settlement),
+            _ => None,
+        };
         match &mut self.kind {
-            Kind::Table(table) => edge_row(table, &self.unit, "closing", party, header, edge),
-            Kind::Camt(camt) => camt.close(party, header, edge.balance),
-            Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
+            Kind::Table(table) => edge_row(table, &self.unit, "closing", party, header, edge)?,
+            Kind::Camt(camt) => return camt.close(ending, header, edge.balance),
+            Kind::Json { out, separator } => {
+                write!(out, r#"],"closing":{}"#, json!(edge))?;
+                *separator = r#","paid_out":"#;
+            }
+        }
+        if let Some(settlement) = settlement {
+            let amount = Holding { own: line.amount, others };
+            self.write_line(settlement, &line, true, amount, Holding::default())?;
+        }
+        match &mut self.kind {
+            Kind::Json { out, .. } => Ok(writeln!(out, "}}")?),
+            _ => Ok(()),
         }
     }
 
@@ -268,7 +299,8 @@ pub fn time_of(header: &Header) -> Option<Timestamp> {
 mod tests {
     use headwater_format::*;
 
-    use super::{Edge, Format, Party, Sheet};
+    use super::{Edge, Ending, Format, Line, PaidOut, Party, Sheet};
+    use crate::Holder;
     use crate::lines::lines;
 
     fn header() -> Header {
@@ -276,13 +308,13 @@ mod tests {
         Header::first(&Manifest::new(ledger, nonce, terms, members))
     }
 
-    /// With a wallet that calls that transfer `decline-1`.
+    /// With a wallet that calls that transfer `decline-1`, and has lost the id of its second order.
     fn written(
         format: Format,
         id: TransferId,
         write: impl FnOnce(&mut Sheet<&mut Vec<u8>>),
     ) -> String {
-        let (mut bytes, ids) = (Vec::new(), [((id, 0), Some("decline-1".into()))]);
+        let (mut bytes, ids) = (Vec::new(), [((id, 0), Some("decline-1".into())), ((id, 1), None)]);
         write(&mut Sheet::new(format, Unit::coin(), ids.into(), &mut bytes).unwrap());
         String::from_utf8(bytes).unwrap()
     }
@@ -290,16 +322,53 @@ mod tests {
     #[test]
     fn an_account_with_its_sub_accounts_has_ids_of_its_own_in_camt() {
         let account = Address::owner_only(PublicKey([9; 32]));
-        let [alone, whole] = [Party::Address(account), Party::Account(account)].map(|party| {
+        let [alone, whole] = [Holder::address(account), Holder::account(account)].map(|holder| {
+            let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet };
             let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
             written(Format::Camt, <_>::default(), |sheet| {
-                sheet.close(party, &header(), edge).unwrap()
+                sheet.close(ending, &header(), edge).unwrap()
             })
         });
         for tag in ["<Stmt><Id>", "<Othr><Id>"] {
             let [alone, whole] = [&alone, &whole].map(|it| &it.split_once(tag).unwrap().1[..32]);
             assert_ne!(alone, whole, "{tag}");
         }
+    }
+
+    fn camt_of(lines: &[Line], ending: Ending) -> String {
+        written(Format::Camt, <_>::default(), |sheet| {
+            lines.iter().for_each(|it| sheet.line(&header(), it, true, <_>::default()).unwrap());
+            let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
+            sheet.close(ending, &header(), edge).unwrap()
+        })
+    }
+
+    fn last_of<'a>(xml: &'a str, tag: &str) -> &'a str {
+        xml.rsplit_once(tag).unwrap().1.split_once('<').unwrap().0
+    }
+
+    #[test]
+    fn a_camt_line_has_one_name_whatever_else_is_listed_and_no_made_up_order_id() {
+        let [payer, payee] = [8, 9].map(|it| Address::owner_only(PublicKey([it; 32])));
+        let line = |at| Line { place: 1, ..Line::of_payout(<_>::default(), Party::Address(at), 3) };
+        let holder = Holder::address(payee);
+        let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet };
+        let alone = camt_of(&[line(payee)], ending);
+        let with_payer = camt_of(&[line(payer), line(payee)], ending);
+        assert_eq!(last_of(&alone, "<AcctSvcrRef>"), last_of(&with_payer, "<AcctSvcrRef>"));
+        assert_eq!(last_of(&alone, "<EndToEndId>"), "NOTPROVIDED");
+    }
+
+    #[test]
+    fn quiet_periods_have_their_own_dates_and_ids_in_camt() {
+        let holder = Holder::address(Address::owner_only(PublicKey([9; 32])));
+        let start = |month| format!("2027-0{month}-01T00:00:00.000Z");
+        let [first, second] = [1, 2].map(|month| {
+            let times = [month, month + 1].map(|it| start(it).parse().ok());
+            camt_of(&[], Ending { holder: &holder, times, paid_out: PaidOut::NotYet })
+        });
+        assert_eq!(["<FrDtTm>", "<ToDtTm>"].map(|tag| last_of(&second, tag)), [2, 3].map(start));
+        assert_ne!(last_of(&first, "<Stmt><Id>"), last_of(&second, "<Stmt><Id>"));
     }
 
     #[test]

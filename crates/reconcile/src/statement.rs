@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::anchor::Anchor;
 use crate::edge::{Edge, member_of};
+use crate::ending::{Ending, PaidOut};
 use crate::holder::{Holder, Holding};
 use crate::lines::{Line, lines_at_end};
 use crate::period::{Cover, Stamp, Timeline};
@@ -92,6 +93,7 @@ pub struct Statement {
     closing: (Header, Option<Backing>),
     /// If the head has settled on the closing snapshot: the part of the time since that it covers.
     aftermath_ms: Option<Range<u64>>,
+    times: [Option<Timestamp>; 2],
 }
 
 #[serde_as]
@@ -129,8 +131,18 @@ impl Statement {
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
         let anchor = Arc::new(Anchor::new(&source, &manifest, [&opening, &closing]).await?);
-        let unit = Unit::coin();
-        Ok(Self { source, manifest, anchor, unit, doubtful_times, opening, closing, aftermath_ms })
+        let (unit, times) = (Unit::coin(), [from, to].map(|it| it.and_then(Bound::time)));
+        Ok(Self {
+            source,
+            manifest,
+            anchor,
+            unit,
+            doubtful_times,
+            opening,
+            closing,
+            aftermath_ms,
+            times,
+        })
     }
 
     /// The head's assets.
@@ -166,7 +178,12 @@ impl Statement {
     ) -> Result<Totals> {
         let (party, (mut opening, basis)) = (holder.party(), self.opening(holder, given).await?);
         let (settlement, mut returns) = self.returns(party).await?;
-        if self.aftermath_ms.as_ref().is_some_and(|it| settlement.time_ms < it.start) {
+        let paid_out = match &self.aftermath_ms {
+            Some(period) if settlement.time_ms < period.start => PaidOut::BeforePeriod,
+            Some(period) if settlement.time_ms < period.end => PaidOut::InPeriod(&settlement),
+            _ => PaidOut::NotYet,
+        };
+        if let PaidOut::BeforePeriod = paid_out {
             let uncounted = returns.drain(..).filter(|_| basis != Basis::Given);
             uncounted.for_each(|line| opening.add(holder.can_spend(&line), line.amount));
         }
@@ -210,7 +227,11 @@ impl Statement {
         let of = (party, self.unit.asset);
         self.source.walk(&self.anchor, of, first, last.number, &mut add).await?;
         add(&settlement, returns)?;
-        sheet.close(party, last, edge(last, last_backing, balance)?)?;
+        sheet.close(
+            Ending { holder, times: self.times, paid_out },
+            last,
+            edge(last, last_backing, balance)?,
+        )?;
         Ok(Totals {
             from: first.number,
             to: last.number,
@@ -352,7 +373,10 @@ async fn reach(
     to: Option<Bound>,
 ) -> Result<(RangeInclusive<u64>, u64)> {
     let mut kept = source.snapshots().await?;
-    let Source::Member(client) = source else { return Ok((kept, 0)) };
+    let Source::Member(client) = source else {
+        let is_whole = source.settled_on().await? == Some(*kept.end());
+        return Ok((kept, if is_whole { u64::MAX } else { 0 }));
+    };
     let advice =
         "no statement was made: try again, ask another member, or give a snapshot number as --to";
     let (mut whole_until_ms, deadline) = (0, Instant::now() + CURRENT_PATIENCE);

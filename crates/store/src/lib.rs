@@ -51,7 +51,7 @@ pub use history::{
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};
 pub use log::{DurableWrite, Log};
-pub use movement::{Cursor, Movement, MovementKind, Party, movements};
+pub use movement::{Cursor, Movement, MovementKind, Party, movements, returned_amounts};
 pub use payments::Payments;
 pub use record::{Postponement, Record, Stall, Summary, Vouched};
 pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};

@@ -349,6 +349,15 @@ struct OwnPart {
     change: u64,
 }
 
+/// How much of each output only goes back to the maker of the offer that `body` ends.
+pub fn returned_amounts(body: &Body) -> Vec<u64> {
+    let ended = body.link().and_then(|link| link.takes.as_deref()).map(|it| Debit {
+        entry: Entry { amount: it.amount, address: it.maker, asset: it.asset },
+        offer: Some((it.entry, it.offer).into()),
+    });
+    own_parts(ended.as_slice(), &body.outputs).iter().map(|part| part.returned).collect()
+}
+
 /// One for each output.
 fn own_parts(debits: &[Debit], outputs: &[Output]) -> Vec<OwnPart> {
     let mut parts = vec![OwnPart::default(); outputs.len()];

@@ -83,7 +83,7 @@ impl RemoteWallet {
     }
 
     /// Has each request name this head.
-    pub(crate) fn in_head(self, head: HeadId) -> Self {
+    pub fn in_head(self, head: HeadId) -> Self {
         Self { head: Some(head), ..self }
     }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod offers;
 mod rescues;
+mod records;
 mod wallets;
 
 use std::path::PathBuf;

@@ -181,6 +181,29 @@ async fn lists_that_no_node_has_paid_are_claimed_from_their_reports_or_a_data_fo
     assert_paid_once(&firm, &payees, &entries).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_claim_that_is_run_again_ends_only_once_its_lists_are_paid_for_good() {
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(5));
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    let last = reports["payments"][4]["snapshot"].as_u64().unwrap();
+    let claim = exit_with_no_node(&firm, last).await + " --lists reports.json";
+
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let mut first = tokio::process::Command::new(BINARY);
+    let first = first.args(claim.split(' ')).current_dir(&folder).kill_on_drop(true).spawn();
+    while !on_ledger(&firm, |_| true).await.unpaid_lists.is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        admin.mine(1).await.unwrap();
+    }
+    first.unwrap().kill().await.unwrap();
+    admin.set_block_ms(500).await.unwrap();
+    run(&folder, &claim);
+    assert!(on_ledger(&firm, |_| true).await.final_unpaid_lists.is_empty());
+}
+
 /// Settles on that snapshot. Returns the start of a command that claims.
 async fn exit_with_no_node(firm: &Firm, last: u64) -> String {
     let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());

@@ -26,6 +26,7 @@ mod partners;
 mod records;
 mod rust_client;
 mod scopes;
+mod statement_ids;
 mod stops;
 mod sub_accounts;
 mod thieves;

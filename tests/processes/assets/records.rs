@@ -1,0 +1,118 @@
+//! What receipts and statements say of offers, withdrawals and the settlement.
+
+use headwater_client::api::Condition;
+use headwater_format::{Address, SecretKey};
+use serde_json::json;
+
+use super::*;
+
+impl Market {
+    /// Reserves 5.00 EUR for the second member. Returns the offer's entry.
+    fn reserve(&self) -> String {
+        let taker = self.net.address(member(1));
+        let made =
+            self.pay(&format!("trade reserve {taker} 5.00 --asset EUR --until 99999 --id r"));
+        text(&made.unwrap()["offer"]["entry"]).into()
+    }
+
+    async fn settle(&self) {
+        for at in 0..2 {
+            let url = self.net.plan().member(member(at)).api_url();
+            let close = format!("close --cooperative --yes --url {url} --token-file token");
+            run(&self.net.folder(member(at)), &close);
+        }
+        self.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    }
+
+    /// The first member's statement, in the format that the file's name chooses.
+    fn written(&self, file: &str, options: &str) -> String {
+        let (own, node) = (self.net.head_address(member(0)), &self.node);
+        run(&self.folder, &format!("statement {own} --asset EUR --out {file} {node} {options}"));
+        std::fs::read_to_string(self.folder.join(file)).unwrap()
+    }
+
+    fn written_json(&self, options: &str) -> Value {
+        serde_json::from_str(&self.written("statement.json", options)).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_receipt_of_a_release_shows_no_payment() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
+    let (entry, key) = (market.reserve(), net.folder(member(1)).join("funds.key"));
+    let taker = format!("{node} --key {} {}", key.display(), net.naming());
+    let released = run(folder, &format!("trade release {entry} --reference bill --id x {taker}"));
+    run(folder, &format!("receipt get {} --out receipt.json {node}", text(&released["id"])));
+    let shown = run(folder, "receipt verify receipt.json --manifest manifest.json");
+    assert_eq!(shown["outputs"], json!([]));
+    assert_eq!(shown["ended"]["returned"], "500");
+    assert_eq!(shown["ended"]["offer"]["entry"], entry);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_statement_of_the_settlement_ends_with_the_payout() {
+    let market @ Market { folder, node, .. } = &Market::new().await;
+    market.reserve();
+    market.settle().await;
+    let last = market.written_json("--to 2200-01-01");
+    let (closing, paid_out) = (&last["closing"], &last["paid_out"]);
+    assert_eq!([&closing["balance"], &paid_out["amount"]].map(text), ["1000000", "-1000000"]);
+    run(folder, "statement --verify statement.json --manifest manifest.json");
+    let by_number = market.written_json(&format!("--to {}", closing["snapshot"]));
+    assert_eq!(by_number.get("paid_out"), None);
+
+    let is_zero = |xml: &str, code| {
+        xml.contains(&format!(r#"{code}</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0.00<"#))
+    };
+    let (with, after) =
+        (market.written("a.xml", "--to 2200-01-01"), market.written("b.xml", "--from 2200-01-01"));
+    assert!(with.contains("<Cd>paid_out</Cd>") && is_zero(&with, "CLBD"), "{with}");
+    assert!(!after.contains("<Ntry>") && is_zero(&after, "OPBD") && is_zero(&after, "CLBD"));
+
+    run(folder, &format!("archive save books {node}"));
+    let archived = market.written_json("--to 2200-01-01 --archive books");
+    assert_eq!(archived["paid_out"]["id"], paid_out["id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a node's last balance lacks returned offers")]
+async fn after_the_settlement_a_nodes_balance_is_that_of_the_statement() {
+    let market = Market::new().await;
+    market.reserve();
+    market.settle().await;
+    assert_eq!(market.written_json("--from 0")["closing"]["balance"], DEPOSIT.to_string());
+    let [_, euros, _] = market.balances(0).await;
+    assert_eq!(euros, DEPOSIT, "known issue: a node's last balance lacks returned offers");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a withdrawal's line names an address that was not paid")]
+async fn a_withdrawals_line_names_the_address_that_the_ledger_pays() {
+    let market = Market::new().await;
+    let owner = market.net.address(member(0));
+    let [old, new] = [(); 2].map(|()| SecretKey::generate().public());
+    let account = Address::new(owner.owner, Some(old));
+    market.pay(&format!("rekey {account} --new-key {new}")).unwrap();
+    market.pay(&format!("withdraw 0.40 --asset EUR --to {account}")).unwrap();
+    let ledger = market.net.plan().ledger_url();
+    let paid = format!("balance {owner} --on-ledger --asset EUR --ledger {ledger}");
+    assert_eq!(run(&market.folder, &paid)["amount"], "40");
+    let statement = market.written_json("--from 0");
+    let line = statement["movements"].as_array().unwrap().last().unwrap();
+    assert_eq!(line["kind"], "withdrawal");
+    let is_right = line["counterparties"] == json!([owner]);
+    assert!(is_right, "known issue: a withdrawal's line names an address that was not paid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an edited line verifies")]
+async fn a_statement_with_an_edited_time_reference_and_kind_does_not_verify() {
+    let market = Market::new().await;
+    let mut statement = market.written_json("--from 0");
+    let edits = [("time", "2020-01-01T00:00:00.000Z"), ("reference", "bill"), ("kind", "received")];
+    edits.into_iter().for_each(|(field, to)| statement["movements"][0][field] = to.into());
+    std::fs::write(market.folder.join("edited.json"), statement.to_string()).unwrap();
+    let verdict =
+        try_run(&market.folder, "statement --verify edited.json --manifest manifest.json");
+    assert!(verdict.is_err(), "known issue: an edited line verifies");
+}
