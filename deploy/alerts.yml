@@ -107,7 +107,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The fuel key has too little, so the member saves nothing, or cannot see its close through.
+          summary: The fuel key has too little for deposits and withdrawals, or to see a close through.
 
       - alert: HeadwaterFuelKeyShared
         expr: headwater_shares_fuel_key == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
@@ -194,7 +194,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} ids are pending, and none has ended for a minute or more."
+          summary: "{{ $value }} ids are pending, and none has ended for four minutes or more."
 
       - alert: HeadwaterWalletOtherSpender
         expr: increase(headwater_wallet_conflicts_total[15m]) > 0

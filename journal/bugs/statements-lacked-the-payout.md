@@ -10,4 +10,4 @@ camt.053 has no place after a balance, so there it is an entry, and that period 
 
 **Cost:** in that one period, `closing` is no longer a table's last row.
 
-**Test:** `the_statement_of_the_settlement_ends_with_the_payout`.
+**Tests:** `the_statement_of_the_settlement_ends_with_the_payout`, `a_settled_archive_gives_the_period_of_its_settlement`.

@@ -2,8 +2,8 @@
 
 mod commands;
 mod offers;
-mod rescues;
 mod records;
+mod rescues;
 mod wallets;
 
 use std::path::PathBuf;

@@ -51,7 +51,7 @@ async fn the_receipt_of_a_release_shows_no_payment() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_statement_of_the_settlement_ends_with_the_payout() {
-    let market @ Market { folder, node, .. } = &Market::new().await;
+    let market @ Market { folder, .. } = &Market::new().await;
     market.reserve();
     market.settle().await;
     let last = market.written_json("--to 2200-01-01");
@@ -68,7 +68,14 @@ async fn the_statement_of_the_settlement_ends_with_the_payout() {
         (market.written("a.xml", "--to 2200-01-01"), market.written("b.xml", "--from 2200-01-01"));
     assert!(with.contains("<Cd>paid_out</Cd>") && is_zero(&with, "CLBD"), "{with}");
     assert!(!after.contains("<Ntry>") && is_zero(&after, "OPBD") && is_zero(&after, "CLBD"));
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_settled_archive_gives_the_period_of_its_settlement() {
+    let market @ Market { folder, node, .. } = &Market::new().await;
+    market.settle().await;
+    let paid_out = market.written_json("--to 2200-01-01")["paid_out"].take();
+    assert_eq!(paid_out["amount"], "-1000000");
     run(folder, &format!("archive save books {node}"));
     let archived = market.written_json("--to 2200-01-01 --archive books");
     assert_eq!(archived["paid_out"]["id"], paid_out["id"]);
