@@ -327,19 +327,32 @@ async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
 
     // Earlier members that all lie would need no signature for such a record.
     let head = client.status().await.unwrap().member.head;
-    let rekey = async |key, count| {
+    let rekey = async |place, key, count, wait_s| {
         let rekey = Rekey { account: Address::owner_only(funds.public()), key, book: None };
         let transfer = encode(&rekey.into_body(head, count).sign([&funds]));
-        let answer = client.submit(&transfer, Duration::from_secs(30)).await.unwrap();
-        assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+        let client = net.client(member(place)).unwrap();
+        client.submit(&transfer, Duration::from_secs(wait_s)).await.unwrap()
     };
     let thief = Some(net.address(member(1)).owner);
-    rekey(thief, 0).await;
+    let leave = format!("{approve} --most-owned {DEPOSIT}");
+    assert!(matches!(rekey(0, thief, 0, 30).await, Answer::Saved { .. }));
     assert_refused(at(&net, 0, &approve), "join with another funds key");
-    rekey(None, 1).await;
+    assert_refused(at(&net, 1, &leave), "join with another funds key");
+    assert!(matches!(rekey(0, None, 1, 30).await, Answer::Saved { .. }));
     at(&net, 0, &approve).unwrap();
-    rekey(thief, 2).await;
-    at(&net, 1, &format!("{approve} --most-owned {DEPOSIT}")).unwrap();
+    assert_eq!(rekey(0, thief, 2, 30).await, Answer::Refused(headwater_format::Refusal::Amending));
+
+    // Only an operator who overrides the last check lets it in.
+    net.member(member(0)).kill();
+    let is_pending = || async {
+        let answer = rekey(1, thief, 2, 2).await;
+        anyhow::ensure!(answer == Answer::Pending, "{answer:?}");
+        Ok(())
+    };
+    wait_for(None, is_pending).await.unwrap();
+    assert_refused(at(&net, 1, &leave), "join with another funds key");
+    at(&net, 1, &format!("{leave} --despite-pending")).unwrap();
+    net.member(member(0)).start().unwrap();
     let has_decided = || async {
         let amendment = joiner.status().await?.member.amendment;
         let decided =
@@ -398,10 +411,25 @@ async fn a_group_replaces_its_keys() {
         let line = |it| format!("{prefix}{it}_key = \"{}/new-{it}.key\"\n", folder.display());
         ["head", "fuel"].map(line).concat()
     };
-    edit_settings(&net, 1, |settings| keys("next_") + &settings);
-    assert_refused(at(&net, 1, &approve), "lacks the new keys");
     let nodes: Vec<_> =
         net.plan().machines(member(1)).map(|it| net.machine(it.machine_id())).collect();
+    // All start with the new head key. Only the leader reads of the fuel key, as it approves.
+    let next_keys = keys("next_");
+    let (head_key, fuel_key) = next_keys.split_once('\n').unwrap();
+    edit_settings(&net, 1, |settings| format!("{head_key}\n{settings}"));
+    nodes.iter().for_each(|node| node.kill());
+    nodes.iter().for_each(|node| node.start().unwrap());
+    for machine in net.plan().machines(member(1)) {
+        let client = net.machine_client(machine.machine_id()).unwrap();
+        wait_for(None, || async { Ok(client.status().await?) }).await.unwrap();
+    }
+    edit_settings(&net, 1, |settings| format!("{fuel_key}{settings}"));
+    let is_refused = || async {
+        let refusal = at(&net, 1, &approve).expect_err("two nodes lack the fuel key");
+        anyhow::ensure!(refusal.contains("lacks the new keys"), "{refusal}");
+        Ok(())
+    };
+    wait_for(None, is_refused).await.unwrap();
     nodes.iter().for_each(|node| node.signal(rustix::process::Signal::HUP));
     wait_for(None, || async { at(&net, 1, &approve).map_err(anyhow::Error::msg) }).await.unwrap();
     let paid = finish(&net, &approve, 0, 1).await;

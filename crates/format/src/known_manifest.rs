@@ -53,6 +53,16 @@ impl KnownManifest {
         later.unwrap_or(&self.proven)
     }
 
+    /// Takes one more [given](Self::given) manifest, if it extends all that is known.
+    pub fn give(&mut self, manifest: &Manifest) -> bool {
+        let is_later =
+            manifest.edition() > self.newest().edition() && manifest.includes(self.newest());
+        if is_later {
+            self.given = Some(Arc::new(manifest.clone()));
+        }
+        is_later
+    }
+
     /// Takes `manifest` as agreed, and its edition `in_force` as signed under. Anyone can write a
     /// later manifest, so it must come from the ledger, from a certificate of all the trusted keys,
     /// or from [`Self::proven`] as it was stored. A given manifest that it contradicts is dropped.

@@ -18,8 +18,8 @@ mod rival;
 mod tower;
 
 use headwater_format::{
-    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, List, Manifest, Page,
-    Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
+    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, KnownManifest, List,
+    Manifest, Page, Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
 };
 use headwater_mutants::mutant;
 
@@ -86,7 +86,7 @@ impl<'a> Knowledge<'a> {
 
 pub struct Guard {
     /// The newest that it knows the head to have.
-    manifest: Manifest,
+    known: KnownManifest,
     /// One that the owner has approved, and the ledger may not know.
     coming: Option<Manifest>,
     is_taken_back: bool,
@@ -190,7 +190,7 @@ impl Guard {
             is_taken_back: false,
             awaits_joiners: false,
             may_have_borrowed: false,
-            manifest,
+            known: KnownManifest::given(manifest),
             offering: Offering::new(fuel, closer),
             waits: Waits::default(),
             disputes: Disputes::default(),
@@ -247,16 +247,14 @@ impl Guard {
     pub fn offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
         let inputs = OfferInputs::new(view, knows);
         if self.last_inputs.as_ref() == Some(&inputs)
-            || view.ledger != self.manifest.ledger
+            || view.ledger != self.known.newest().ledger
             || view.fuel.first().is_some_and(|it| it.entry.address.owner != self.fuel_key())
         {
             return Vec::new();
         }
-        if let Some(newer) = view.manifest_after(&self.manifest) {
-            self.manifest = newer.clone();
-        }
+        self.known.on_view(view);
         let context = Context::new(
-            (&self.manifest, self.coming.as_ref()),
+            (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
             self.head,
             view,
@@ -275,7 +273,7 @@ impl Guard {
             funding::offer_header(&context, head, offering, waits);
         }
         if knows.closing || view.shows_close() {
-            let needs = exit_fuel(view, &self.manifest, knows.best).needs;
+            let needs = exit_fuel(view, self.known.newest(), knows.best).needs;
             reshape::offer_for_exit(&context, offering, needs);
         } else {
             reshape::offer(&context, offering, waits);
@@ -283,7 +281,7 @@ impl Guard {
         // A watchtower leaves routine work to the members, and so does one that has left.
         let shown = view.head.as_ref().map(|head| &head.certificate);
         let edition = knows.best.into_iter().chain(shown).map(|it| it.header.edition()).max();
-        let members = self.manifest.at(edition.unwrap_or(0));
+        let members = self.known.newest().at(edition.unwrap_or(0));
         if let Some((member, _)) = offering.closer(members) {
             let duty = DutyOrder::new(member, members.members.len());
             match &view.head {
@@ -310,7 +308,7 @@ impl Guard {
     /// for each tip.
     pub fn payout_offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
         let context = Context::new(
-            (&self.manifest, self.coming.as_ref()),
+            (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
             self.head,
             view,
@@ -326,7 +324,7 @@ impl Guard {
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must
     /// sign no snapshot.
     pub fn has_reserve(&self, view: &HeadView) -> bool {
-        self.has_reserve_under(view, &view.terms(&self.manifest))
+        self.has_reserve_under(view, &view.terms(self.known.newest()))
     }
 
     /// The edition of an announced manifest for whose higher fee it has no reserve. The ledger goes
@@ -351,17 +349,20 @@ impl Guard {
     /// Whether the operator must pay, as blocks alone will not bring the reserve and one fee on top.
     /// That fee publishes the header that a member owes after losing data.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
-        let terms = &announced_if_dearer(view).map_or(view.terms(&self.manifest), |it| it.terms);
+        let terms =
+            &announced_if_dearer(view).map_or(view.terms(self.known.newest()), |it| it.terms);
         FuelSplit::new(view, terms).needs_more(terms, fuel::dispute_fee(view, terms))
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
-        exit_fuel(view, view.manifest_after(&self.manifest).unwrap_or(&self.manifest), best)
+        let mut known = self.known.clone();
+        known.on_view(view);
+        exit_fuel(view, known.newest(), best)
     }
 
     /// The deposits to propose, given the entries now in the head. Members that see the same tip
     /// choose the same ones.
     pub fn approvable(&self, view: &HeadView, entry_count: u64) -> Vec<DepositId> {
-        funding::approvable(view, &self.manifest, entry_count)
+        funding::approvable(view, self.known.newest(), entry_count)
     }
 }

@@ -1,8 +1,11 @@
 //! What a member knows of amendments: the head's manifests, its operator's approval, and its keys.
 //!
 //! Invariant: a later manifest is known only from the ledger, the member's own disk or its settings.
+//! The last two may name a proposal that was dropped, so only the ledger or a certificate proves one.
 
 mod departure;
+#[cfg(test)]
+mod tests;
 
 use std::cell::Cell;
 
@@ -19,6 +22,7 @@ use headwater_store::{Record, Summary};
 
 use self::departure::{Departure, OwnDeposits, takeable};
 use crate::config::{Known, NodeKeys};
+use crate::intake::Promised;
 use crate::interface::Effect;
 use crate::jobs::state::SharedState;
 use crate::notice::Notice;
@@ -36,6 +40,8 @@ pub(crate) struct Amending {
     /// It is kept after it is taken back, as seals that have left may still bring it about.
     approval: Option<Approval>,
     is_approved: bool,
+    /// The newest round when it was taken back.
+    taken_back_after: Option<u64>,
     has_fuel: bool,
     logged: Option<Vec<u8>>,
     departure: Departure,
@@ -46,6 +52,10 @@ pub(crate) struct Amending {
     rekeyed: Cell<Option<(Hash, Option<Address>)>>,
     /// Something has changed that the log, the guard or the state must get.
     pub has_news: bool,
+}
+
+fn joiners(present: &Manifest, next: &Manifest) -> Vec<PublicKey> {
+    next.funds_keys().into_iter().filter(|key| present.member_funded_by(key).is_none()).collect()
 }
 
 impl Amending {
@@ -64,6 +74,7 @@ impl Amending {
             departure,
             first_seen,
             rekeyed,
+            taken_back_after: None,
             was_exposed: false,
             has_news: true,
         };
@@ -88,11 +99,13 @@ impl Amending {
             approved.map(|(manifest, most_owned)| Approval { manifest, most_owned, despite });
         (self.is_approved, self.has_news) = (is_approved, true);
         self.departure = Departure::with(deposits);
-        Manifest::of_editions(editions).iter().for_each(|logged| self.learn(logged));
+        if let Some(logged) = Manifest::of_editions(editions) {
+            self.take_logged(&logged, facts.best.as_ref().map(|best| &best.header));
+        }
     }
 
     pub fn log(&mut self, out: &mut Outbox) {
-        let known = self.known.get();
+        let known = self.known.proven();
         if known.edition() == 0 && self.approval.is_none() {
             return;
         }
@@ -106,17 +119,21 @@ impl Amending {
         }
     }
 
-    fn learn(&mut self, found: &Manifest) {
-        let known = self.known.get();
-        if found.edition() > known.edition() && found.includes(&known) {
-            self.known.set(found.clone());
-            self.has_news = true;
+    /// Release 0.8.0 also logged what its settings named, so the log alone proves nothing.
+    fn take_logged(&mut self, logged: &Manifest, best: Option<&Header>) {
+        if let Some(header) = best {
+            let mut named = header.next().into_iter().chain([header.manifest_hash()]);
+            if let Some(agreed) = named.find_map(|hash| logged.with_hash(hash)) {
+                let agreed = logged.through(agreed.edition());
+                self.known.update(|it| it.prove(&agreed, header.edition()));
+            }
         }
+        self.known.update(|it| it.give(logged));
     }
 
     pub fn on_view(&mut self, view: &HeadView) {
-        view.manifest_after(&self.known.get()).into_iter().for_each(|newer| self.learn(newer));
-        let known = self.known.get();
+        self.has_news |= self.known.update(|it| it.on_view(view));
+        let known = self.known.proven();
         self.has_fuel =
             self.coming().is_some_and(|it| Guard::has_reserve_for(view, dearer(&known, it)));
     }
@@ -231,12 +248,26 @@ impl Amending {
         found.is_none()
     }
 
-    /// So that an honest head does not stall over [`Self::may_build_on`].
-    pub fn check_joiners(&self, next: &Manifest, state: &SharedState) -> Result<(), String> {
-        let (known, stays) = (self.known.get(), self.place_under(next).is_some());
-        let mut joiners = next.funds_keys();
-        joiners.retain(|key| stays && known.member_funded_by(key).is_none());
-        joiners.iter().find_map(|key| state.read().rekeyed_account(key)).map_or(Ok(()), |account| {
+    /// The funds keys of the firms that are to join after that edition.
+    pub fn joiners(&self, edition: u32) -> Vec<PublicKey> {
+        let known = self.known.proven();
+        let next = self.unannounced().map_or(&*known, |it| &it.manifest);
+        joiners(known.at(edition), next)
+    }
+
+    /// So that an honest head does not stall over [`Self::may_build_on`]. From its approval on, a
+    /// member takes no such transfer, so the last to approve sees all that have come in.
+    pub fn check_joiners(
+        &self,
+        approval: &Approval,
+        state: &SharedState,
+        promised: &Promised,
+    ) -> Result<(), String> {
+        let joiners = joiners(&self.known.proven(), &approval.manifest);
+        let pending = promised.rekeyed_account(&joiners);
+        let pending = pending.filter(|_| !approval.despite.contains(&LeaversRisk::Pending));
+        let rekeyed = joiners.iter().find_map(|key| state.read().rekeyed_account(key));
+        rekeyed.or(pending).map_or(Ok(()), |account| {
             Err(format!(
                 "a firm that joins has replaced the key of its account {account}, which its node \
                  could not tell from a theft: it must undo that, or join with another funds key"
@@ -245,8 +276,7 @@ impl Amending {
     }
 
     pub fn add_keys(&mut self, keys: NodeKeys) {
-        let public = |it: &NodeKeys| (it.head.public(), it.fuel.public());
-        if self.keys.iter().all(|known| public(known) != public(&keys)) {
+        if self.keys.iter().all(|known| known.public() != keys.public()) {
             self.keys.push(keys);
             self.has_news = true;
         }
@@ -258,9 +288,7 @@ impl Amending {
 
     pub fn keys_under(&self, manifest: &Manifest) -> Option<&NodeKeys> {
         let listed = manifest.members[self.place_under(manifest)?].keys;
-        self.keys
-            .iter()
-            .find(|it| (it.head.public(), it.fuel.public()) == (listed.head, listed.fuel))
+        self.keys.iter().find(|it| it.public() == [listed.head, listed.fuel])
     }
 
     pub fn place_under(&self, manifest: &Manifest) -> Option<usize> {
@@ -280,7 +308,7 @@ impl Amending {
     /// The approved manifest, until the head has gone beyond it.
     pub fn coming(&self) -> Option<&Manifest> {
         let manifest = &self.approval.as_ref()?.manifest;
-        let known = self.known.get();
+        let known = self.known.proven();
         (manifest.edition() > known.edition() || manifest.hash() == known.hash())
             .then_some(manifest)
     }
@@ -295,7 +323,7 @@ impl Amending {
 
     /// The approval, unless it has been taken back or the ledger knows its manifest.
     fn unannounced(&self) -> Option<&Approval> {
-        let is_ahead = |it: &&Approval| it.manifest.edition() > self.known.get().edition();
+        let is_ahead = |it: &&Approval| it.manifest.edition() > self.known.proven().edition();
         self.approval.as_ref().filter(|it| self.is_approved && is_ahead(it))
     }
 
@@ -349,8 +377,16 @@ impl Amending {
         if header.changing().is_some() {
             return Err("all members have agreed, so the amendment cannot be called off".into());
         }
+        if self.is_approved && !mutant("take-back-in-silence") {
+            self.taken_back_after = Some(header.number);
+        }
         (self.is_approved, self.has_news) = (false, true);
         Ok(())
+    }
+
+    /// Only a later round can show that a backup, which still has the approval, is old.
+    pub fn wants_round_after(&self, executed: u64) -> bool {
+        self.taken_back_after == Some(executed)
     }
 
     /// Those who stay could take what a leaver still owns at the turn.

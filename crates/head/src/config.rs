@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use headwater_format::{HeadId, Manifest, SecretKey};
+use headwater_format::{HeadId, KnownManifest, Manifest, PublicKey, SecretKey};
 pub use headwater_lookout::Now;
+use headwater_mutants::mutant;
 pub use headwater_step::LinkId;
 use headwater_step::{MAX_OPEN_WEIGHT, Seat, weight};
 use parking_lot::RwLock;
@@ -80,21 +81,36 @@ pub struct NodeKeys {
     pub fuel: SecretKey,
 }
 
-/// The newest manifest that the head is known to have, with all before it. Clones share it.
+impl NodeKeys {
+    pub fn public(&self) -> [PublicKey; 2] {
+        [self.head.public(), self.fuel.public()]
+    }
+}
+
+/// What the member knows of its head's manifests. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Known(Arc<RwLock<Arc<Manifest>>>);
+pub(crate) struct Known(Arc<RwLock<KnownManifest>>);
 
 impl Known {
     pub fn new(manifest: Manifest) -> Self {
-        Self(Arc::new(RwLock::new(Arc::new(manifest))))
+        let mut known = KnownManifest::given(manifest.clone());
+        if mutant("trust-a-given-manifest") {
+            known.prove(&manifest, 0);
+        }
+        Self(Arc::new(RwLock::new(known)))
     }
 
-    pub fn set(&self, manifest: Manifest) {
-        *self.0.write() = Arc::new(manifest);
+    pub fn update<T>(&self, change: impl FnOnce(&mut KnownManifest) -> T) -> T {
+        change(&mut self.0.write())
     }
 
+    /// The newest, with all before it. It may end in a proposal that the head never takes.
     pub fn get(&self) -> Arc<Manifest> {
-        self.0.read().clone()
+        self.0.read().newest().clone()
+    }
+
+    pub fn proven(&self) -> Arc<Manifest> {
+        self.0.read().proven().clone()
     }
 }
 

@@ -151,7 +151,7 @@ mod tests {
         members[0].head = headwater_ledger::testkit::key("new", 0);
         let under = |key: &headwater_format::SecretKey| {
             let identity = Identity::new(&config);
-            identity.known.set(head.manifest_with(&members));
+            identity.known.update(|it| it.give(&head.manifest_with(&members)));
             Arc::new(identity.under(1, key.clone()))
         };
         let mut group = Retirements::new(Arc::new(Identity::new(&config)), none);

@@ -54,9 +54,14 @@ impl Membership {
 
     pub fn learn(&self, found: &Manifest) {
         if found.includes(&self.manifest.borrow().clone()) {
-            self.manifest.send_replace(Arc::new(found.clone()));
-            self.expect(Arc::new(found.clone()));
+            self.set(Arc::new(found.clone()));
         }
+    }
+
+    /// Takes the member's own, which may have replaced a proposal that was dropped.
+    pub fn set(&self, known: Arc<Manifest>) {
+        self.manifest.send_replace(known.clone());
+        self.expect(known);
     }
 
     pub fn expect(&self, agreed: Arc<Manifest>) {
@@ -75,11 +80,15 @@ impl Membership {
     }
 
     pub fn add_keys(&self, keys: NodeKeys) {
-        let public = |it: &NodeKeys| (it.head.public(), it.fuel.public());
         self.keys.send_modify(|all| {
-            all.retain(|it| public(it) != public(&keys));
+            all.retain(|it| it.public() != keys.public());
             all.push(keys);
         });
+    }
+
+    /// Each head key, followed by the fuel key that the settings named with it.
+    pub fn key_pairs(&self) -> Vec<PublicKey> {
+        self.keys.borrow().iter().flat_map(NodeKeys::public).collect()
     }
 
     pub fn fuel_keys(&self) -> Vec<SecretKey> {
@@ -155,7 +164,7 @@ impl Preparer {
         let next_keys = setup.next_keys.filter(is_listed);
         if let Some(keys) = next_keys.clone() {
             self.require_fuel(&present, &next, &keys).await?;
-            require_at_mates(setup.config.group.as_ref(), &next, keys.head.public()).await?;
+            require_at_mates(setup.config.group.as_ref(), &next, &keys).await?;
             self.membership.add_keys(keys.clone());
             let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
         }
@@ -207,20 +216,22 @@ impl Preparer {
     }
 }
 
-/// A node without the key would halt at the turn.
+/// A node without both keys would halt at the turn.
 async fn require_at_mates(
     group: Option<&GroupConfig>,
     next: &Manifest,
-    key: PublicKey,
+    keys: &NodeKeys,
 ) -> Result<()> {
     let Some(GroupConfig { name: own, nodes, .. }) = group else { return Ok(()) };
     let (release, nonce) = Default::default();
     let call = Call::Ask(Question { head: next.head_id(), release, nonce });
     for (name, address) in nodes.iter().filter(|it| it.0 != own) {
         let reply = ReleaseCall::make(address, &call).await;
+        let held = reply.with_context(|| format!("node {name} must run"))?.keys;
         ensure!(
-            reply.with_context(|| format!("node {name} must run"))?.keys.contains(&key),
-            "node {name} lacks the new keys: name them in its settings too, and send it a SIGHUP"
+            held.chunks(2).any(|pair| pair == keys.public()),
+            "node {name} lacks the new keys: give its settings the same `next_head_key` and \
+             `next_fuel_key`, and send it a SIGHUP"
         );
     }
     Ok(())

@@ -283,7 +283,7 @@ impl Upgrader {
             member: yes(None).filter(|_| is_ready),
             node: self.config.group.as_ref().and_then(|group| yes(Some(&group.name))),
             agreement: self.staging.agreement().filter(|it| it.question.release == *release),
-            keys: keys.iter().map(|key| key.public()).collect(),
+            keys: self.membership.key_pairs(),
         }
     }
 

@@ -30,7 +30,7 @@ pub struct Reply {
     /// This node of a group has it.
     pub node: Option<Signature>,
     pub agreement: Option<Agreement>,
-    /// The head keys that the node holds, for a group that is to replace its key.
+    /// Each head key that the node holds and then its fuel key, for a group that is to replace them.
     pub keys: Vec<PublicKey>,
 }
 

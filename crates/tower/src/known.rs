@@ -7,27 +7,23 @@ use tokio::sync::watch;
 
 /// Clones share it.
 #[derive(Clone)]
-pub struct KnownManifest(watch::Sender<Arc<Manifest>>);
+pub struct KnownManifest(watch::Sender<headwater_format::KnownManifest>);
 
 impl KnownManifest {
     pub fn new(manifest: Manifest) -> Self {
-        Self(watch::Sender::new(Arc::new(manifest)))
+        Self(watch::Sender::new(headwater_format::KnownManifest::given(manifest)))
     }
 
     pub fn get(&self) -> Arc<Manifest> {
-        self.0.borrow().clone()
+        self.0.borrow().newest().clone()
     }
 
     /// Anyone can write a later manifest, so it must come from the ledger or the process's own disk.
     pub fn learn(&self, found: &Manifest) {
-        self.0.send_modify(|known| {
-            if found.edition() > known.edition() && found.includes(known) {
-                *known = Arc::new(found.clone());
-            }
-        });
+        self.0.send_if_modified(|known| known.give(found));
     }
 
     pub(crate) fn on_view(&self, view: &HeadView) {
-        view.manifest_after(&self.get()).into_iter().for_each(|newer| self.learn(newer));
+        self.0.send_if_modified(|known| known.on_view(view));
     }
 }

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, Header, Page, Round};
+use headwater_format::{CheckpointRef, Hash, Header, Page, Round};
 use headwater_state::{Checked, State};
 use headwater_step::{Executed, LogPosition};
 use headwater_store::{Chosen, Record};
@@ -77,8 +77,8 @@ pub(crate) struct Executor {
     load_retry: Retry,
     said: Said,
     is_new: bool,
-    /// The load, and the edition that its state has been given.
-    taught: (u64, u32),
+    /// The load, and the manifest that its state has been given.
+    taught: (u64, Hash),
     /// What the log says that the next round is made of, and where.
     chosen: Option<(Arc<Chosen>, LogPosition)>,
 }
@@ -97,7 +97,7 @@ impl Executor {
             load_retry,
             said,
             is_new: true,
-            taught: (0, 0),
+            taught: Default::default(),
         }
     }
 
@@ -185,9 +185,10 @@ impl Executor {
     /// Hands the state the newest manifest. That waits for a round, but only once in an amendment.
     pub fn learn_manifest(&mut self) {
         let known = self.identity.known.get();
-        if let Some(state) = self.state().filter(|_| self.taught != (self.loads, known.edition())) {
+        let lesson = (self.loads, known.hash());
+        if let Some(state) = self.state().filter(|_| self.taught != lesson) {
             state.write().learn(&known);
-            self.taught = (self.loads, known.edition());
+            self.taught = lesson;
         }
     }
 

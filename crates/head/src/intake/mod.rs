@@ -2,6 +2,7 @@
 //!
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
+mod joiners;
 mod logged;
 mod outcomes;
 mod promised;
@@ -15,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Answer, Invalid, Refusal};
+use headwater_format::{Answer, Invalid, PublicKey, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::Checked;
 use headwater_step::{MAX_OPEN_WEIGHT, RoundSize};
@@ -66,6 +67,8 @@ struct Intake {
     outcomes: Outcomes,
     logged: Logged,
     verdicts: Verdicts,
+    /// The funds keys of the firms that are about to join.
+    joiners: Vec<PublicKey>,
 }
 
 impl Intake {
@@ -80,6 +83,7 @@ impl Intake {
             outcomes: Outcomes::default(),
             verdicts: Verdicts::new(logged.promised().clone()),
             logged,
+            joiners: Vec::new(),
             identity,
         }
     }
@@ -160,6 +164,9 @@ impl Intake {
         let (mut candidates, mut replies) = (self.queue.release(), Replies::default());
         candidates.retain(|it| {
             match it.checked.fault().map(Answer::for_invalid) {
+                None if joiners::rekeyed_by(&it.checked, &self.joiners).is_some() => {
+                    self.refuse(it.submission(), Refusal::Amending, &mut replies)
+                }
                 None if !it.checked.needs_version_3() || evidence.is_upgraded => return true,
                 None if evidence.is_state_current => {
                     self.refuse(it.submission(), Refusal::Upgrading, &mut replies)

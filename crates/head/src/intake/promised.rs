@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::joiners::rekeyed_by;
 use bytes::Bytes;
-use headwater_format::{Chunk, Invalid, Transfer, TransferId};
+use headwater_format::{Address, Chunk, Invalid, PublicKey, Transfer, TransferId};
+use headwater_state::Checked;
 use headwater_state::State;
 use headwater_store::Skipped;
 use parking_lot::Mutex;
@@ -29,6 +31,15 @@ struct Known {
 pub(crate) struct Promised(Arc<Mutex<Known>>);
 
 impl Promised {
+    /// An account of one of these firms to which a `pending` transfer would give another key.
+    pub fn rekeyed_account(&self, joiners: &[PublicKey]) -> Option<Address> {
+        if joiners.is_empty() {
+            return None;
+        }
+        let known = self.0.lock();
+        known.open.values().find_map(|(_, bytes)| rekeyed_by(&Checked::recall(bytes), joiners))
+    }
+
     /// The bytes of one that has no outcome yet.
     pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
         self.0.lock().open.get(id).map(|(_, bytes)| bytes.clone())

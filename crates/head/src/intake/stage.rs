@@ -7,7 +7,7 @@ use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Round};
+use headwater_format::{Answer, PublicKey, Round};
 use headwater_state::Checked;
 use headwater_step::{Lanes, LogPosition, Placed, RoundSize};
 use headwater_store::{Horizon, Summary};
@@ -45,6 +45,7 @@ pub(crate) enum Mail {
     Reseated {
         me: usize,
     },
+    Joiners(Vec<PublicKey>),
 }
 
 impl Mail {
@@ -56,7 +57,7 @@ impl Mail {
 
     /// The others change no answer until a round is saved, which brings a turn anyway.
     fn needs_turn(&self) -> bool {
-        !matches!(self, Self::Sealed { .. } | Self::Executed(_))
+        !matches!(self, Self::Sealed { .. } | Self::Executed(_) | Self::Joiners(_))
     }
 }
 
@@ -109,6 +110,7 @@ impl Turn {
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
                 Mail::LaneCleared => intake.offer_again(),
                 Mail::Reseated { me } => intake.screen.reseat(me),
+                Mail::Joiners(joiners) => intake.joiners = joiners,
             }
         }
         intake.logged.makers.follow(self.uncertified, intake.outcomes.ended());

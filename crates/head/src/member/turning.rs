@@ -49,7 +49,12 @@ impl Member {
         if !std::mem::take(&mut keeper.amending.has_news) && edition == keeper.edition {
             return;
         }
+        if let Some(best) = best {
+            keeper.identity.known.update(|it| it.on_certified(&best.header));
+        }
         let known = keeper.identity.known.get();
+        let turns_to = best.and_then(|it| it.header.turns_to());
+        let lacks_next = turns_to.is_some_and(|next| known.with_hash(next).is_none());
         if let Role::Voter(_) = self.role {
             keeper.amending.log(&mut keeper.out);
         }
@@ -58,6 +63,7 @@ impl Member {
             keeper.duties.guard_mut().take_back();
         }
         keeper.edition = edition;
+        keeper.intake.post(Mail::Joiners(keeper.amending.joiners(edition)));
         if known.edition() == 0 {
             return;
         }
@@ -69,7 +75,7 @@ impl Member {
         keeper.out.push(Effect::Manifest { known: known.clone(), edition });
         keeper.countdown.set_limit(known.at(edition).terms.stall_limit_blocks);
         let seating = known.seating(edition);
-        if seating <= keeper.identity.manifest.edition() {
+        if seating <= keeper.identity.manifest.edition() || lacks_next {
             return;
         }
         match keeper.amending.keys_under(known.at(seating)).cloned() {
@@ -135,7 +141,7 @@ impl Member {
         }
         executor
             .state()
-            .map_or(Ok(()), |state| amending.check_joiners(&approval.manifest, state))?;
+            .map_or(Ok(()), |state| amending.check_joiners(&approval, state, intake.promised()))?;
         amending.check_departure(
             &approval,
             ledger.fresh_view(out),
@@ -234,7 +240,11 @@ impl Keeper {
     }
 
     pub(super) fn cannot_check(&self, certificate: Option<&Arc<Certificate>>) -> bool {
-        certificate.is_some_and(|it| it.header.edition() > self.identity.known.get().edition())
+        let known = &self.identity.known;
+        certificate.is_some_and(|it| {
+            it.header.edition() > known.proven().edition()
+                && known.get().with_hash(it.header.manifest_hash()).is_none()
+        })
     }
 
     /// Whether `round` is one that its present links and manifests allow.
@@ -242,10 +252,10 @@ impl Keeper {
         let Some(header) = self.executor.header() else { return false };
         let seat = self.identity.manifest.edition();
         match header.changing() {
-            Some(Changing::Turning { round: first, .. }) if round >= first => {
+            Some(Changing::Turning { round: first, next: hash }) if round >= first => {
                 let (known, next) = (self.identity.known.get(), header.edition() + 1);
                 let is_sound = |state| self.amending.may_build_on(header, state);
-                next <= known.edition()
+                known.with_hash(hash).is_some()
                     && known.seating(next) == seat
                     && (header.turns_to().is_none() || self.executor.state().is_some_and(is_sound))
             }

@@ -77,3 +77,13 @@ fn a_head_keeps_a_list_until_its_payout_is_final() {
     assert_eq!(is_final(&world), Some(true));
     assert_eq!(world.view().events.pop().unwrap().kind, EventKind::WithdrawalsPaid { count: 2 });
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unpaid list hides later payouts")]
+fn a_withdrawal_behind_an_unpaid_list_is_final_with_its_block() {
+    let mut world = waiting(list().reference(|_| false));
+    world.mine(12);
+    assert_eq!(world.ledger.balance(&stranger(2)), 5);
+    let is_final = world.ledger.head_status(world.head.id).unwrap().withdrawal_is_final(1, None);
+    assert_eq!(is_final, Some(true), "known issue: an unpaid list hides later payouts");
+}

@@ -1,0 +1,32 @@
+use super::*;
+use crate::config::tests::two_members;
+
+/// The first member, after a start on a record as release 0.8.0 wrote it.
+fn started_on(editions: &[&Manifest], approved: Option<&Manifest>) -> Amending {
+    let (config, head) = two_members();
+    let approval = approved.map(|it| (it.alone(), Amounts::default()));
+    let editions = Vec::from_iter(editions.iter().map(|it| it.alone()));
+    let amending = Some(encode(&(editions, approval, approved.is_some())));
+    let keys = NodeKeys { head: config.head_key, fuel: config.fuel_key };
+    let (known, funds) = (Known::new(config.manifest), head.members[0].funds.public());
+    Amending::new(known, funds, keys, &Summary { amending, ..Summary::default() })
+}
+
+#[test]
+fn a_leavers_approval_from_release_0_8_still_stands() {
+    let (_, head) = two_members();
+    let next = head.manifest_with(&head.members[1..]);
+    let amending = started_on(&[&head.manifest], Some(&next));
+    let approval = amending.unannounced().expect("it stands");
+    assert_eq!(approval.manifest.hash(), next.hash());
+    assert!(amending.leaves_by(approval) && approval.despite.is_empty());
+}
+
+#[test]
+fn a_manifest_that_release_0_8_logged_is_known_but_not_proven() {
+    let (_, head) = two_members();
+    let proposal = head.manifest.amended();
+    let amending = started_on(&[&head.manifest, &proposal], None);
+    assert_eq!(amending.known.get().hash(), proposal.hash());
+    assert_eq!(amending.known.proven().edition(), 0);
+}
