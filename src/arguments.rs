@@ -11,6 +11,16 @@ use clap::error::ErrorKind;
 use headwater_http::ServiceUrl;
 use headwater_release::Program;
 
+/// A mistake that the arguments alone show, and that the parser cannot see. The command has done nothing.
+#[derive(Debug)]
+pub struct WrongUsage(pub &'static str);
+
+impl std::fmt::Display for WrongUsage {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(self.0)
+    }
+}
+
 static SECRETS: LazyLock<Vec<String>> =
     LazyLock::new(|| args_os().flat_map(|it| secrets_in(&it.to_string_lossy())).collect());
 

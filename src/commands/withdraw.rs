@@ -65,6 +65,7 @@ struct Report {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.asset.check_usage(args.amount.as_deref())?;
     if let Some(path) = &args.csv {
         // They become final in order.
         let follow = async |member: &Member, saved: BTreeSet<(u64, TransferId)>| {

@@ -86,7 +86,7 @@ async fn a_row_whose_id_became_a_date_is_not_paid_again_in_the_next_head() {
     };
     pay(member(0), "october-27", "").unwrap();
     for id in ["Oct-27", "Okt 27"] {
-        assert!(pay(member(0), id, "").unwrap_err().contains("repeat the payee"));
+        assert!(pay(member(0), id, "").unwrap_err().contains("would save the id"));
         let error = pay(next, id, "").unwrap_err();
         assert!(error.contains("line 2: a spreadsheet would save the id"), "{error}");
     }
@@ -138,5 +138,14 @@ fn an_empty_id_is_wrong_usage() {
         let output = command.args(["withdraw", "5", "--key", "none", "--id", id]).output().unwrap();
         assert_eq!(output.status.code(), Some(2));
         assert!(String::from_utf8_lossy(&output.stderr).contains("an id cannot be empty"));
+    }
+}
+
+#[test]
+fn a_fraction_of_the_coin_is_wrong_usage() {
+    for verb in ["withdraw", "deposit"] {
+        let output =
+            std::process::Command::new(BINARY).args([verb, "1.5", "--key", "none"]).output();
+        assert_eq!(output.unwrap().status.code(), Some(2));
     }
 }

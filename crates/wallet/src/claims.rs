@@ -86,12 +86,6 @@ impl Claims {
         Ok(Claimed { new, elsewhere })
     }
 
-    /// Whether the journal has also served another head or account.
-    pub fn has_other_scopes(&self) -> Result<bool> {
-        let own_folder = self.own_folder();
-        Ok(self.folders()?.iter().any(|it| *it != own_folder && List::is_in(it)))
-    }
-
     /// Frees ids that nothing signed in this scope can pay.
     pub fn release(&self, keys: &BTreeSet<IdHash>) -> Result<()> {
         List::open(&self.own_folder())?.remove(keys)

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use headwater_files::read_text_up_to;
-use headwater_format::{Address, Asset, Entry, Hash, List, Unit};
+use headwater_format::{Address, Asset, Entry, EntryId, Hash, HeadId, List, Unit};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -30,15 +30,17 @@ struct Report {
 struct Payout {
     number: Option<u64>,
     place: Option<u8>,
+    entry: Option<EntryId>,
 }
 
-/// The file may have several pages, one after the other.
-pub fn read(path: &Path) -> Result<HashMap<Hash, List>> {
+/// The file may have several pages, one after the other, and the lists of earlier heads.
+pub fn read(path: &Path, head: HeadId) -> Result<HashMap<Hash, List>> {
     let (text, mut lists) =
         (read_text_up_to(path, MAX_FILE_BYTES)?, BTreeMap::<_, BTreeMap<_, _>>::new());
     for page in serde_json::Deserializer::from_str(&text).into_iter::<Page>() {
         for Report { to, amount, unit, payout } in page?.payments {
-            if let Some(Payout { number: Some(number), place: Some(place) }) = payout
+            if let Some(Payout { number: Some(number), place: Some(place), entry }) = payout
+                && entry.is_none_or(|it| it == EntryId::of_listed(head, number, place))
                 && let Some((address, amount)) = to.zip(amount)
             {
                 let asset = unit.map_or(Asset::COIN, |it| it.asset);

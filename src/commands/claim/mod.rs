@@ -39,7 +39,7 @@ pub struct Args {
     /// The head's manifest. [default: the archive's, or that of the data folder's exit kit]
     #[arg(long, value_name = "FILE", requires = "files")]
     manifest: Option<PathBuf>,
-    /// Instead, pay your own bulk withdrawals that no node has paid. The file has their reports, as a wallet's `GET /v1/payments` or `withdraw --csv --json` gives them.
+    /// Instead, pay your own bulk withdrawals that no node has paid. The file has their reports, as a wallet's `GET /v1/payments?all_assets=true` or `withdraw --csv --json` gives them.
     #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["owner", "max_fee", "all", "data", "archive"])]
     lists: Option<PathBuf>,
     /// Pay every page, and every list of withdrawals, that is still unpaid.
@@ -71,7 +71,8 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     let view = views.look().await?;
     let manifest = view.manifest_after(manifest.first()).unwrap_or(manifest.first()).clone();
     if let Some(path) = &args.lists {
-        let lists = lists::read(path).with_context(|| format!("--lists {}", path.display()))?;
+        let lists = lists::read(path, manifest.head_id())
+            .with_context(|| format!("--lists {}", path.display()))?;
         let (paid, unpaid) =
             pay_lists(&mut views, &manifest, &|hash| lists.get(&hash).cloned(), &payer).await?;
         let text = format!(
@@ -79,6 +80,9 @@ async fn claim(args: Args, out: Output) -> Result<()> {
             paid.len(),
             unpaid.len()
         );
+        if !unpaid.is_empty() {
+            out.progress("those may be other firms', or yours in another asset: a wallet lists these only with all_assets=true");
+        }
         out.result(
             &json!({ "head": manifest.head_id(), "lists": paid, "unpaid_lists": unpaid }),
             text,

@@ -5,6 +5,11 @@ use headwater_format::Unit;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use serde_json::{Value, json};
 
+use crate::arguments::WrongUsage;
+
+const COIN_IS_WHOLE: &str =
+    "an amount of the coin is a whole number: name any other asset with --asset";
+
 #[derive(Clone, clap::Args)]
 pub struct AssetArg {
     /// The asset's code, such as EUR. Amounts then have its decimals, such as 12.50 [default: the coin].
@@ -15,6 +20,14 @@ pub struct AssetArg {
 impl AssetArg {
     pub fn is_given(&self) -> bool {
         self.asset.is_some()
+    }
+
+    pub fn check_usage(&self, amount: Option<&str>) -> Result<()> {
+        ensure!(
+            self.is_given() || amount.is_none_or(|it| !it.contains('.')),
+            WrongUsage(COIN_IS_WHOLE)
+        );
+        Ok(())
     }
 
     pub fn among(&self, known: &[Unit]) -> Result<Unit> {
@@ -43,10 +56,7 @@ pub fn amount(text: &str) -> Result<String, String> {
 
 /// In the asset's smallest parts.
 pub fn amount_in(unit: &Unit, text: &str) -> Result<u64> {
-    ensure!(
-        !(unit.is_coin() && text.contains('.')),
-        "an amount of the coin is a whole number: name any other asset with --asset"
-    );
+    ensure!(!(unit.is_coin() && text.contains('.')), COIN_IS_WHOLE);
     let amount = unit.parse(text)?;
     ensure!(amount > 0, "an amount must be above zero");
     Ok(amount)

@@ -10,7 +10,7 @@ use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal, Signed};
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    self as format, Address, Answer, HeadAddress, HeadId, Manifest, SecretKey, Transfer,
+    self as format, Address, Answer, HeadAddress, HeadId, Manifest, PublicKey, SecretKey, Transfer,
     TransferId, Unit,
 };
 use headwater_wallet::engine::old::Memo;
@@ -204,6 +204,25 @@ impl PayerArgs {
 
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
         self.require_head()?;
+        self.members_manifest(client).await
+    }
+
+    /// For a deposit to the payer's own `owner`. A head on the main ledger that has that key as a
+    /// member's was opened by its own firm, so it need not be named.
+    pub async fn manifest_for_own_deposit(
+        &self,
+        client: &Client,
+        owner: PublicKey,
+    ) -> Result<Manifest> {
+        let manifest = self.members_manifest(client).await?;
+        if manifest.members.iter().all(|it| it.keys.funds != owner) {
+            self.require_head()?;
+        }
+        Ok(manifest)
+    }
+
+    /// It is proven for its head, but that may be of the member's choosing.
+    async fn members_manifest(&self, client: &Client) -> Result<Manifest> {
         self.note_formers()?;
         let shown = within(self.head_patience(), client.newest_manifest()).await?;
         let trusted = match &self.manifest {

@@ -68,6 +68,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.asset.check_usage(args.amount.as_deref())?;
     out.start_logging();
     super::block_on(async {
         match (args.recover, &args.prepare) {
@@ -95,7 +96,10 @@ impl Order {
     async fn new(args: &Args, key: Option<SecretKey>, from: Address) -> Result<Self> {
         let amount = args.amount.as_ref().context("give an amount")?;
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
-        let manifest = args.payer.manifest(&client).await?;
+        let manifest = match args.to.is_none_or(|to| to.plain().owner == from.owner) {
+            true => args.payer.manifest_for_own_deposit(&client, from.owner).await?,
+            false => args.payer.manifest(&client).await?,
+        };
         let client = client.for_head(manifest.head_id());
         let mut purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
@@ -145,7 +149,9 @@ impl Order {
         out.progress(format_args!("deposit {id}"));
         out.progress(format_args!("its fee is {}", transfer.body.fee));
         let following = async {
-            let own = Own { transfer, client: &self.client, manifest: &self.manifest };
+            let verifier =
+                &Verifier::new(self.manifest.clone(), Some(self.purse.ledger().clone()), false);
+            let own = Own { transfer, client: &self.client, verifier, payee: address };
             let stage = self.purse.follow(id, Some(own), out).await;
             (stage == DepositStage::NotOnLedger || self.purse.is_own_copy(transfer).await)
                 .then_some(stage)

@@ -13,6 +13,7 @@ use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, OfferError, Offered, Views,
 };
+use headwater_wallet::Verifier;
 use tokio::time::{Duration, sleep};
 
 use crate::commands::prepared::add_witness;
@@ -29,7 +30,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Own<'a> {
     pub transfer: &'a Transfer,
     pub client: &'a Client,
-    pub manifest: &'a Manifest,
+    pub verifier: &'a Verifier,
+    pub payee: Address,
 }
 
 /// One address's money on a head's main ledger.
@@ -463,11 +465,13 @@ async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView
         }
         certificate => certificate?,
     };
-    match certificate.verify(own.manifest) {
-        Err(headwater_format::BadCertificate::FormerMembers) => return Ok(waits),
-        verdict => verdict?,
+    let header = own.verifier.certified(own.client, certificate).await?;
+    if header.deposits.count <= number {
+        return Ok(waits);
     }
-    Ok(if credits(&certificate) { credited } else { waits })
+    // The member may have kept that certificate from the others. A record's proof has their holds.
+    let saved = own.verifier.record(own.client, own.payee.account()).await?.snapshot;
+    Ok(if header.number <= saved { credited } else { waits })
 }
 
 /// For a deposit that has the id of the order for `entry`.

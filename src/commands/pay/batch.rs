@@ -1,6 +1,6 @@
 //! Paying every row of a file, once.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Journal;
@@ -12,10 +12,9 @@ use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
-use super::File;
 use super::review::{Due, review};
-use super::sheet::{self, Reading, Row, total};
-use super::spreadsheet;
+use super::sheet::{self, Row, total};
+use super::{File, Reading};
 use crate::commands::client::{Member, PayerArgs, naming, saved_by, why_unpaid};
 use crate::output::Output;
 
@@ -183,15 +182,9 @@ impl<'a> Batch<'a> {
             .await;
         let due = survey.and_then(|it| {
             let repeats = if reading.allow_repeats { &[] } else { &it.repeats[..] };
-            let due = review(&rows, &it.replies, repeats, it.available, self.unit)?;
-            if it.may_miss_repeats {
-                let unpaid =
-                    rows.iter().zip(&it.replies).filter(|it| *it.1 == Err(Refusal::NotFound));
-                let lines: HashSet<_> = unpaid.map(|(row, _)| row.line).collect();
-                let mut doubtful = spreadsheet::doubtful(self.rows, true);
-                reading.refuse_id_of(doubtful.find(|row| lines.contains(&row.line)))?;
-            }
-            Ok(due)
+            let unpaid = rows.iter().zip(&it.replies).filter(|it| *it.1 == Err(Refusal::NotFound));
+            reading.refuse_doubtful(unpaid.map(|it| *it.0))?;
+            review(&rows, &it.replies, repeats, it.available, self.unit)
         });
         due.context("this run paid nothing")
     }
@@ -223,10 +216,12 @@ impl<'a> Batch<'a> {
             outcomes.push(Outcome { withdrawal, ..row.outcome(saved) });
         }
         outcomes.sort_by_key(|outcome| outcome.line);
+        // Before the wait, as `claim --lists` needs this if the head ends meanwhile.
+        let reported = report(rows, unit, &outcomes, out);
         let followed =
             follow(member, outcomes.iter().filter_map(|it| it.snapshot.zip(it.transfer)).collect())
                 .await;
-        report(rows, unit, &outcomes, out).and(followed)
+        reported.and(followed)
     }
 }
 

@@ -1,4 +1,5 @@
 mod batch;
+mod doubts;
 mod review;
 mod sheet;
 mod spreadsheet;
@@ -14,7 +15,7 @@ use super::client::{
     AssetArg, Member, NodeArgs, PayerArgs, amount, amount_in, naming_stalls, reference,
 };
 use crate::output::Output;
-pub use sheet::Reading;
+pub use doubts::Reading;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
 ///
@@ -65,6 +66,7 @@ impl File<'_> {
         let rows = batch::read(self, unit)?;
         if self.check && !(payer.has_key() && node.is_given()) {
             payer.note_formers()?;
+            self.reading.refuse_doubtful(&rows).context("this run paid nothing")?;
             batch::show(&rows, unit, None, out);
             return Ok(());
         }
@@ -85,6 +87,7 @@ impl File<'_> {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let Args { to, amount, asset, reference, csv, check, reading, payer, node } = args;
+    asset.check_usage(amount.as_deref())?;
     if let Some(path) = &csv {
         let file = File { path, check, reading: &reading, is_withdrawals: false };
         return file.run((&asset, &payer, &node), async |_, _| Ok(()), out);

@@ -1,4 +1,4 @@
-//! Reading a CSV file of payments. Nothing in it is guessed at: a doubtful line refuses the whole file.
+//! Reading a CSV file of payments. Nothing in it is guessed at.
 
 use std::collections::HashMap;
 
@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use headwater_format::{HeadAddress, Unit};
 
+use super::doubts::{Doubt, Reading};
 use super::{reference, spreadsheet};
 use crate::commands::client;
 
@@ -24,43 +25,11 @@ pub struct Row {
     pub to: HeadAddress,
     pub amount: u64,
     pub reference: String,
+    pub doubts: Vec<Doubt>,
 }
 
 pub fn total<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
     rows.into_iter().map(|row| u128::from(row.amount)).sum()
-}
-
-/// What the user vouches for.
-#[derive(Default, clap::Args)]
-pub struct Reading {
-    /// Other columns of that file, which have no bearing on its payments.
-    #[arg(
-        long,
-        value_name = "NAME,…",
-        value_delimiter = ',',
-        requires = "csv",
-        conflicts_with = "to"
-    )]
-    ignore_columns: Vec<String>,
-    /// Take ids that a spreadsheet would rewrite, such as 0041. Only for a file that none ever saves.
-    #[arg(long, requires = "csv", conflicts_with = "to")]
-    literal_ids: bool,
-    /// Also pay rows with the payee, amount and reference of an earlier payment that had another id.
-    #[arg(long, requires = "csv", conflicts_with = "to")]
-    pub allow_repeats: bool,
-}
-
-impl Reading {
-    /// Fails for a row with a doubtful id, unless the user vouches for it.
-    pub fn refuse_id_of(&self, row: Option<&Row>) -> Result<()> {
-        let Some(Row { line, id, .. }) = row.filter(|_| !self.literal_ids) else { return Ok(()) };
-        bail!(
-            "line {line}: a spreadsheet would save the id {id:?} as another, or may have made it from \
-             another, and the row would be paid again. If a spreadsheet has saved this file since it \
-             was run, go back to the file as it was. Remove a row that is a comment. In a new file, \
-             use ids such as pay-0041. Add --literal-ids only if no spreadsheet has ever saved it"
-        )
-    }
 }
 
 pub fn read(text: &str, reading: &Reading, unit: &Unit) -> Result<Vec<Row>> {
@@ -133,7 +102,7 @@ fn read_table(
         above + 1
     );
     let (mut rows, mut lines_of_ids) = (Vec::new(), HashMap::new());
-    let mut records = records.peekable();
+    let (mut records, mut marks) = (records.peekable(), Vec::new());
     while let Some(record) = records.next() {
         let record = record?;
         // A record's position is where the one before it ended, which may be before empty lines.
@@ -158,18 +127,17 @@ fn read_table(
                 unit.code
             );
         }
-        let row = header.row(line, &record, unit).with_context(|| format!("line {line}"))?;
+        let mut row = header.row(line, &record, unit).with_context(|| format!("line {line}"))?;
         if let Some((_, cell)) =
             names.iter().zip(&record).find(|it| it.0.is_empty() && !it.1.is_empty())
         {
             bail!("line {line}: {cell:?} is in a column with no name: name it, or remove it");
         }
-        ensure!(
-            !header.may_split_amount(&record, written),
-            "line {line}: this could be one amount with a comma in it. If so, write it with digits \
-             only, and give the row all its cells. If not, put the amount in quotes, or move its \
-             column away from those with numbers"
-        );
+        row.doubts.extend(header.may_split_amount(&record, written).then_some(Doubt::SplitAmount));
+        let is_open_ended =
+            !written.ends_with(['\n', '"']) && header.amount.max(header.id) + 1 == header.cells;
+        row.doubts.extend(is_open_ended.then_some(Doubt::Cut));
+        marks.push(decimal_mark(&record[header.amount]));
         if let Some(first) = lines_of_ids.insert(row.id.clone(), line) {
             bail!(
                 "line {line}: the id {:?} is on line {first} too: give each payment its own",
@@ -180,7 +148,13 @@ fn read_table(
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "it has no payments under its header");
-    reading.refuse_id_of(spreadsheet::doubtful(&rows, reading.allow_repeats).next())?;
+    for mark in [',', '.'] {
+        let Some(first) = marks.iter().position(|it| *it == Some(mark)) else { continue };
+        let doubt = Doubt::OtherMark { line: rows[first].line };
+        let others = rows.iter_mut().zip(&marks).filter(|it| it.1.is_some_and(|it| it != mark));
+        others.for_each(|(row, _)| row.doubts.push(doubt));
+    }
+    spreadsheet::doubt_ids(&mut rows);
     Ok(rows)
 }
 
@@ -212,10 +186,17 @@ impl Header {
         let has_room = |side: &mut dyn Iterator<Item = usize>| {
             side.take_while(|it| *it != self.to).any(|it| it != self.id)
         };
-        // Thousands and decimals have up to three digits. Quotes or another separator part two cells.
+        // Quotes or another separator part two cells.
         let continues = |next: usize| {
             let tight = |text: &str| text.split_whitespace().collect::<String>();
-            (1..=3).contains(&cells[next].bytes().take_while(u8::is_ascii_digit).count())
+            let rest = cells[next].trim_start_matches(|it: char| it.is_ascii_digit());
+            let may_be_more = match cells[next].len() - rest.len() {
+                0 => false,
+                1..=3 => true,
+                // Only decimals are longer, and no number follows those, as one does in `2027-03`.
+                _ => !rest.contains(|it: char| it.is_ascii_digit()),
+            };
+            may_be_more
                 && tight(written).contains(&tight(&format!(
                     "{},{}",
                     &cells[next - 1],
@@ -255,6 +236,7 @@ impl Header {
         Ok(Row {
             line,
             id: id.into(),
+            doubts: Vec::new(),
             to: to.parse().with_context(|| format!("the address {to:?}"))?,
             amount: amount(&cells[self.amount], unit)?,
             reference: reference(note).map_err(|why| anyhow!("the reference {note:?}: {why}"))?,
@@ -295,6 +277,13 @@ fn amount(text: &str, unit: &Unit) -> Result<u64> {
         .with_context(|| format!("the amount {text:?}"))
 }
 
+/// The decimal mark that an amount shows its writer to use. A mark that is repeated parts thousands.
+fn decimal_mark(amount: &str) -> Option<char> {
+    let last = amount.chars().rfind(|it| ",.".contains(*it))?;
+    let other = if last == ',' { '.' } else { ',' };
+    Some(if amount.matches(last).count() == 1 { last } else { other })
+}
+
 /// Takes digits in groups of three only where the mark between them cannot be a decimal one.
 fn without_groups(text: &str, is_whole_part: bool) -> Option<String> {
     let mark = text.chars().find(|it| !it.is_ascii_digit());
@@ -322,8 +311,10 @@ mod tests {
     /// `@` stands for an address.
     fn read_with_address(text: &str) -> Result<Vec<(usize, String, u64, String)>> {
         let address = Address::owner_only(SecretKey::from_seed([1; 32]).public());
-        let reading = Reading { ignore_columns: vec!["name".into()], ..Reading::default() };
+        let mut reading = Reading::default();
+        reading.ignore_columns.push("name".into());
         let rows = read(&text.replace('@', &address.to_string()), &reading, &Unit::coin())?;
+        reading.refuse_doubtful(&rows)?;
         Ok(rows.into_iter().map(|row| (row.line, row.id, row.amount, row.reference)).collect())
     }
 
@@ -366,6 +357,22 @@ mod tests {
     }
 
     #[test]
+    fn a_file_has_one_decimal_mark() {
+        let unit = Unit { asset: headwater_format::Asset(1), code: "KWD".into(), decimals: 3 };
+        let (to, reading) =
+            (Address::owner_only(SecretKey::from_seed([1; 32]).public()), Reading::default());
+        for (first, second, is_good) in
+            [("236,48", "1.000", false), ("236,48", "1.000,0", true), ("1,236.48", "1.000", true)]
+        {
+            let text = format!("id;to;amount\na;{to};{first}\nb;{to};{second}\n");
+            let rows = read(&text, &reading, &unit).unwrap();
+            for unpaid in &rows {
+                assert_eq!(reading.refuse_doubtful([unpaid]).is_ok(), is_good, "{text}");
+            }
+        }
+    }
+
+    #[test]
     fn an_amount_is_not_split_into_a_cell_that_its_row_left_out() {
         for (columns, row) in [
             ("id,to,reference,amount", "a,@,1,500"),
@@ -387,6 +394,8 @@ mod tests {
             ("id,to,amount,reference", "a,@,1,500 dollars"),
             ("id,to,amount,reference", "a, @, 1, 500"),
             ("id,to,amount,reference", "a,@,250,17"),
+            ("id,to,amount,reference", "a,@,250,1700"),
+            ("id,to,reference,amount", "a,@,250,1700"),
             ("id,to,amount,reference", "a,@,1250,5 zł"),
             ("id,to,reference,amount", "a,@,kr 1 250,17"),
             ("id,to,reference,amount", "a,@,1042,50"),
@@ -403,7 +412,6 @@ mod tests {
             ("id,to,reference,amount", "a,@,INV-7,500"),
             ("id,to,reference,amount", "a,@,,500"),
             ("id,to,amount,reference", "a,@,\"500\",17"),
-            ("id,to,amount,reference", "a,@,500,2027"),
             ("id,to,amount,name", "a,@,500,\"100\""),
             ("id,to,amount,name", "a,@,500,2027-03 rent"),
             ("to,id,amount,reference", "@,1,500,rent"),
@@ -454,6 +462,8 @@ mod tests {
         }
         for (text, complaint) in [
             ("a,@,5\n", "header row"),
+            ("id,to,amount\na,@,25", "line 2 has no line break"),
+            ("to,amount,id\n@,25,wa", "line 2 has no line break"),
             ("id,to,amount\na,@,\"25", "line 2: a quote is not closed"),
             ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks"),
             ("a;@;5\nid,to,amount\nb,@,5", "line 1 looks"),

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use regex::RegexSet;
 
+use super::doubts::Doubt;
 use super::sheet::Row;
 
 /// Longer numbers are shown, and saved, with an exponent.
@@ -44,20 +45,17 @@ fn is_value(text: &str) -> bool {
     !is_plain_number && VALUES.is_match(text)
 }
 
-/// The rows that could be paid twice because a spreadsheet has rewritten its id, or will.
-///
-/// Nothing tells the date `okt-27` from the name `inv-27`. Such an id is left to the check for
-/// repeats, unless that `misses_repeats`, or would miss it because the reference may be rewritten too.
-pub fn doubtful(rows: &[Row], misses_repeats: bool) -> impl Iterator<Item = &Row> {
+/// Marks the rows that could be paid twice because a spreadsheet has rewritten their ids, or will.
+/// Nothing in the id itself tells the date `okt-27` from the name `inv-27`.
+pub fn doubt_ids(rows: &mut [Row]) {
     let stem = |row: &Row| row.id.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned();
-    // `wage-1` shows that `wage-27` counts on, as a saved date would have two digits.
-    let counters: HashSet<_> =
-        rows.iter().filter(|row| stem(row).len() + 1 == row.id.len()).map(stem).collect();
-    rows.iter().filter(move |row| {
-        let may_be_saved = |text| VALUES.is_match(text) || DATES.is_match(text);
+    // `wage-1` or `wage-100` shows that `wage-27` counts on, as a saved date would have two digits.
+    let is_counter = |row: &&Row| matches!(row.id.len() - stem(row).len(), 1 | 3);
+    let counters: HashSet<_> = rows.iter().filter(is_counter).map(stem).collect();
+    for row in rows {
         let may_be_date = DATES.is_match(&row.id) && !counters.contains(&stem(row));
-        is_value(&row.id) || (may_be_date && (misses_repeats || may_be_saved(&row.reference)))
-    })
+        row.doubts.extend((is_value(&row.id) || may_be_date).then_some(Doubt::RewrittenId));
+    }
 }
 
 #[cfg(test)]
@@ -66,16 +64,19 @@ mod tests {
 
     use super::*;
 
-    fn is_refused(ids: &[&str], reference: &str, allows_repeats: bool) -> bool {
+    fn is_refused(ids: &[&str]) -> bool {
         let to = Address::owner_only(SecretKey::from_seed([1; 32]).public()).into();
         let row = |id: &&str| Row {
             line: 2,
             id: id.to_string(),
             to,
             amount: 1,
-            reference: reference.into(),
+            reference: String::new(),
+            doubts: Vec::new(),
         };
-        doubtful(&ids.iter().map(row).collect::<Vec<_>>(), allows_repeats).next().is_some()
+        let mut rows = Vec::from_iter(ids.iter().map(row));
+        doubt_ids(&mut rows);
+        rows.iter().any(|it| !it.doubts.is_empty())
     }
 
     #[test]
@@ -84,25 +85,21 @@ mod tests {
                       |3/4/27|2027-01-31T10:00|10:30|1 pm|1-Mar|1-mar-27|01. Okt|01.sty|1 Eki 2027\
                       |=A1|'0041|@a|# a|#REF!|Err:502";
         for id in values.split('|') {
-            assert!(is_refused(&[id], "", false), "{id}");
+            assert!(is_refused(&[id]), "{id}");
         }
         let names = "0|41|12345678901|pay-0041|march-1|march-0001|march-1900|march|E001|E01|a-1|1a\
                      |INV/2027/1|wage 7|2027-03-alice|550e8400-e29b-41d4-a716-446655440000";
         for id in names.split('|') {
-            assert!(!is_refused(&[id], "2027-03", true), "{id}");
+            assert!(!is_refused(&[id]), "{id}");
         }
     }
 
     #[test]
-    fn what_may_be_a_date_is_refused_where_the_check_for_repeats_would_miss_it() {
+    fn what_may_be_a_date_is_refused_unless_it_counts_on() {
         for id in "Mar-45|Mrz 01|sty.27|oct.-27|1.maalis|1.X|2027. okt. 1.|March 1, 2027".split('|')
         {
-            for reference in ["42", "01.10.2027", "paź.27", "1 März"] {
-                assert!(is_refused(&[id], reference, false), "{id}, {reference}");
-            }
-            assert!(is_refused(&[id], "rent", true), "{id}");
-            assert!(!is_refused(&[id], "rent", false) && !is_refused(&[id], "", false), "{id}");
+            assert!(is_refused(&[id]), "{id}");
         }
-        assert!(!is_refused(&["wage-9", "wage-10"], "wage 10", true));
+        assert!(!is_refused(&["wage-9", "wage-10"]) && !is_refused(&["wage-99", "wage-100"]));
     }
 }

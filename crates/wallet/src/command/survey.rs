@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_book::*;
 use headwater_format::{Address, Output, TransferId, encode};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Command, PAUSE, Progress, config, release, say_corrections};
 use crate::Node;
@@ -15,6 +15,7 @@ use crate::config::Remotes;
 use crate::core::{Core, Handle};
 use crate::journal::Store;
 
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const NOT_CAUGHT_UP: &str =
     "the head is not saving, or the account's history is not read yet: run this again";
 
@@ -23,8 +24,6 @@ pub struct Survey {
     pub replies: Vec<Reply>,
     /// Orders with a free id, by index, each with a transfer that paid the same under another id.
     pub repeats: Vec<(usize, TransferId)>,
-    /// The journal has served another head or account, whose payments `repeats` cannot show.
-    pub may_miss_repeats: bool,
     /// Of the first order's asset.
     pub available: u128,
 }
@@ -44,10 +43,19 @@ impl Command {
         let outputs: Vec<_> = orders.iter().filter_map(output_of).collect();
         let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &outputs))?;
         let (claimed, progress) = (self.claims.look(&keys)?, Progress::new(patience, &self.say));
-        let may_miss_repeats = self.claims.has_other_scopes()?;
         let work = async |core: Handle| {
             let core = &core;
             caught_up(core, progress).await?;
+            // An earlier run's payments may be saved at any time. One that the balance shows and the
+            // book did not would count twice, so the book is read on to the balance's snapshot.
+            let asset = orders.iter().find_map(output_of).map(|it| it.asset).unwrap_or_default();
+            let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&from).await?) };
+            let available = core.members.ask(ask).await?.amount.into();
+            timeout(patience.max(LEAST_PATIENCE), core.read_book())
+                .await
+                .ok()
+                .flatten()
+                .context(NOT_CAUGHT_UP)?;
             let looks = orders.iter().map(Request::to_look);
             let found = core.request(looks.collect()).await.context("the wallet stopped")?;
             let replies: Vec<_> = (found.into_iter().zip(&keys))
@@ -59,14 +67,7 @@ impl Command {
                 free.filter_map(|(index, it)| Some((index, output_of(it)?.clone()))).collect();
             let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;
             let repeats = repeats.context("the wallet stopped")??;
-            let asset = orders.iter().find_map(output_of).map(|it| it.asset).unwrap_or_default();
-            let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&from).await?) };
-            Ok(Survey {
-                replies,
-                repeats,
-                may_miss_repeats,
-                available: core.members.ask(ask).await?.amount.into(),
-            })
+            Ok(Survey { replies, repeats, available })
         };
         let say = self.say.clone();
         let keeper = Box::new(move |_: Option<&_>, effects: &Effects| {

@@ -35,8 +35,10 @@ impl Setup {
                     |address: &_| posted.iter().filter_map(|it| it.place((*address, part))).max();
                 let is_wanted =
                     self.remotes.webhook.as_ref().is_some_and(|it| it.parts().contains(&part));
-                let next =
-                    addresses().find_map(place_of).map(|it| it.snapshot).or(is_wanted.then_some(1));
+                // No place can be past a settlement on another ledger, so there only the file counts.
+                let place =
+                    addresses().find_map(place_of).filter(|_| is_wanted || settled < u64::MAX);
+                let next = place.map(|it| it.snapshot).or(is_wanted.then_some(1));
                 if let Some(next) = next.filter(|it| *it <= settled) {
                     bail!(
                         "the webhook may not have posted what `accounts.{name}` got in the old head from \
