@@ -116,7 +116,7 @@ def time_commands(member: Any, ledger: str, folder: Path) -> str:
         "pay --id": median_ms(pay_with_id, 9),
         "pay --csv": median_ms(lambda: run("pay", "--csv=wages.csv", *payer), 1),
         "pay --id after it": median_ms(pay_with_id, 9),
-        "statement": median_ms(lambda: run("statement", own), 3),
+        "statement": median_ms(lambda: run("statement", own, "--own-member", *payer[1:]), 3),
     }
     return ", ".join(f"{name} {wait} ms" for name, wait in waits.items())
 

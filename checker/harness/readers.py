@@ -133,6 +133,8 @@ class Readers:
             subject = [f"--asset={asset}"] * (asset != COIN) + subject
             period = ["--from", max(0, end - self.rng.choice([1, 100])), "--to", end]
             access = ["--url", node.url, "--token-file", node.token_file]
+            access += ["--manifest", self.cluster.manifest_file, "--ledger", self.cluster.ledger_url(node)]
+            access += ["--own-member"] * (self.rng.random() < 0.8)
             with contextlib.suppress(Stuck):
                 statement = await self.cluster.cli(node.folder, "statement", *subject, *period, *access)
                 self.recorder.write("statement", node=node.index, subject=subject[-1], asset=asset, reply=statement)
@@ -146,7 +148,7 @@ class Readers:
 
     async def finish_archive(self, node: Node) -> None:
         cluster = self.cluster
-        await cluster.insist_on_cli("the archive was complete", *_archiving(node))
+        await cluster.insist_on_cli("the archive was complete", *_archiving(node), "--ledger", cluster.ledger_url(node))
         verifying = ["archive", "verify", "archive", "--manifest", cluster.manifest_file]
         status, _, errors = await cluster.try_cli(cluster.folder, *verifying)
         self.recorder.write("archive", node=node.index, status=status, errors=errors[-300:], is_last=True)

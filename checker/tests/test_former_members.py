@@ -60,7 +60,7 @@ async def statements(folder: Path) -> list[tuple[int, str, str]]:
             excerpt = raw((await node.insist(f"/v1/excerpts?snapshots={number}"))["bytes"])
             tasks.append(group.create_task(Backdater(cluster, before, paid, excerpt).serve()))
             command = ["statement", payee, "--to", number - 1, "--manifest", cluster.manifest_file]
-            command += ["--token-file", node.token_file, "--out", "statement.json", "--url"]
+            command += ["--token-file", node.token_file, "--out", "statement.json", "--own-member", "--url"]
             return [await cluster.try_cli(folder, *command, url) for url in (node.url, node.wallets_url)]
         finally:
             for task in tasks:

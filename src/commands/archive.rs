@@ -4,7 +4,7 @@ use anyhow::Result;
 use headwater_files::read_manifest;
 use headwater_reconcile::{Archive, Archiver, Verified, verify};
 
-use super::client::NodeArgs;
+use super::client::{LedgerArgs, NodeArgs};
 use crate::output::Output;
 
 /// Save a copy of a head's history, or check one.
@@ -22,8 +22,13 @@ enum Action {
         /// Keep going until the head has settled, or until SIGTERM or Ctrl-C.
         #[arg(long)]
         follow: bool,
+        /// Refuse a member that is not in this head.
+        #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
+        manifest: Option<PathBuf>,
         #[command(flatten)]
         node: NodeArgs,
+        #[command(flatten)]
+        ledger: LedgerArgs,
     },
     /// Check an archive offline.
     Verify {
@@ -36,7 +41,20 @@ enum Action {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     match args.action {
-        Action::Save { folder, follow, node } => super::block_on(save(folder, follow, node, out)),
+        Action::Save { folder, follow, manifest, node, ledger } => super::block_on(async {
+            let client = node.client()?;
+            let trusted = match manifest {
+                Some(file) if ledger.is_given() => Some(ledger.newest_of(&file, &client).await?),
+                // The rounds themselves lead to later manifests.
+                file => file.as_deref().map(read_manifest).transpose()?,
+            };
+            save(
+                Archiver::open(client, trusted, ledger.client_if_given()?, &folder).await?,
+                follow,
+                out,
+            )
+            .await
+        }),
         Action::Verify { folder, manifest } => {
             let verified = verify(&Archive::open(&folder)?, &read_manifest(&manifest)?)?;
             let Verified { first, last, transfers, replayed, .. } = verified;
@@ -53,8 +71,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
 }
 
-async fn save(folder: PathBuf, follow: bool, node: NodeArgs, out: Output) -> Result<()> {
-    let mut archiver = Archiver::open(node.client()?, &folder).await?;
+async fn save(mut archiver: Archiver, follow: bool, out: Output) -> Result<()> {
     if follow {
         out.start_logging();
     }

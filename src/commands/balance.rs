@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Accounts, MAX_LIMIT, PageQuery, PaymentsQuery};
-use headwater_files::read_key;
-use headwater_format::{Address, HeadAddress, PublicKey};
+use headwater_files::{read_key, read_manifest};
+use headwater_format::{Address, HeadAddress, Manifest, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::Holding;
 use serde_json::json;
@@ -40,10 +40,28 @@ pub struct Args {
     /// A key file, only to work out its address.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Refuse a member that is not in this head.
+    #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
+    manifest: Option<PathBuf>,
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
     ledger: LedgerArgs,
+}
+
+impl Args {
+    /// A balance is the member's word, so it is enough that the head is the right one.
+    async fn manifest(&self, client: &Client) -> Result<Manifest> {
+        let shown = client.newest_manifest().await?;
+        if let Some(file) = &self.manifest {
+            let (head, name) = (shown.head_id(), file.display());
+            ensure!(
+                read_manifest(file)?.head_id() == head,
+                "the member is in head {head}, not {name}'s"
+            );
+        }
+        Ok(shown.on_its_word())
+    }
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -53,8 +71,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let address = match args.address {
         Some(address) => address,
         None => {
-            let key = args.key.context("say whose: give an address, --owner or --key")?;
-            Address::owner_only(read_key(&key)?.public()).into()
+            let key = args.key.as_ref().context("say whose: give an address, --owner or --key")?;
+            Address::owner_only(read_key(key)?.public()).into()
         }
     };
     if args.on_ledger {
@@ -65,9 +83,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     let client = args.node.client()?;
     super::block_on(async {
-        let manifest = client.newest_manifest().await?.on_its_word();
+        let manifest = args.manifest(&client).await?;
         let address = address.in_head(manifest.head_id())?;
-        let client = client.in_asset(args.asset.among(&manifest.units())?.asset);
+        let client = client
+            .for_head(manifest.head_id())
+            .in_asset(args.asset.among(&manifest.units())?.asset);
         if args.last_saved {
             let balance = client.saved_balance(&address, args.sub_accounts).await?;
             let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
@@ -87,10 +107,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) -> Result<()> {
-    let manifest = client.newest_manifest().await?.on_its_word();
+    let manifest = args.manifest(&client).await?;
     let (head, unit) = (manifest.head_id(), args.asset.among(&manifest.units())?);
-    let (client, show) =
-        (client.in_asset(unit.asset), |amount: i128| unit.show(amount.unsigned_abs()));
+    let (client, show) = (client.for_head(head).in_asset(unit.asset), |amount: i128| {
+        unit.show(amount.unsigned_abs())
+    });
     let holder = args.accounts.holders(&[owner], head)?.remove(0);
     let total = client.owner_balance(&owner).await?;
     let mut accounts = BTreeMap::<_, i128>::new();

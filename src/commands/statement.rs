@@ -6,13 +6,13 @@ use headwater_files::{Draft, Readers, Replaces, read_manifest};
 use headwater_format::{HeadAddress, PublicKey};
 use headwater_http::ServiceUrl;
 use headwater_reconcile::{
-    Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Written,
-    is_statement,
+    Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Trust,
+    Written, is_statement,
 };
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
-use super::client::{AssetArg, NodeArgs};
+use super::client::{AssetArg, LedgerArgs, NodeArgs};
 use super::listed::{self, OwnAccounts};
 use crate::output::Output;
 
@@ -67,9 +67,14 @@ pub struct Args {
     /// Instead, check the statements in this JSON file, offline.
     #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "addresses_file", "owner"])]
     verify: Option<PathBuf>,
-    /// For --verify: the head's manifest, from a source that you trust.
-    #[arg(long, value_name = "FILE", requires = "verify")]
+    /// The head's manifest, from a source that you trust. At a member it is needed unless an address names the head.
+    #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
+    /// The member is your firm's own, so read only the snapshots that it names, and not all.
+    #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
+    own_member: bool,
+    #[command(flatten)]
+    ledger: LedgerArgs,
     #[command(flatten)]
     node: NodeArgs,
 }
@@ -106,17 +111,40 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     })
 }
 
+async fn source(args: &Args) -> Result<Source> {
+    if let Some(folder) = &args.archive {
+        let (archive, given) =
+            (Archive::open(folder)?, args.manifest.as_deref().map(read_manifest));
+        let its = archive.manifest();
+        ensure!(
+            given.transpose()?.is_none_or(|it| it.includes(its) || its.includes(&it)),
+            "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
+        );
+        return Ok(Source::Archive(archive));
+    }
+    let client = args.node.client()?;
+    let manifest = match &args.manifest {
+        Some(file) => args.ledger.newest_of(file, &client).await?,
+        None => {
+            ensure!(
+                args.addresses.iter().any(|it| *it != it.plain().into()),
+                "a statement needs its head named: set --manifest or HEADWATER_MANIFEST, or give an \
+                 address as `headwater address` prints it"
+            );
+            args.ledger.follow_amendments(&client, client.manifest().await?).await?
+        }
+    };
+    let (client, ledger) = (client.for_head(manifest.head_id()), args.ledger.client_if_given()?);
+    Ok(Source::Member(client, Trust { manifest, ledger, is_own_member: args.own_member }))
+}
+
 async fn write(
     args: &Args,
     format: Format,
     file: impl Write + Send,
     out: Output,
 ) -> Result<Vec<Totals>> {
-    let source = match &args.archive {
-        Some(folder) => Source::Archive(Archive::open(folder)?),
-        None => Source::Member(args.node.client()?),
-    };
-    let statement = Statement::new(source, args.from, args.to).await?;
+    let statement = Statement::new(source(args).await?, args.from, args.to).await?;
     let unit = args.asset.among(&statement.units())?;
     let statement = statement.in_unit(unit.clone());
     let (head, list) = (statement.head(), args.addresses_file.as_deref());

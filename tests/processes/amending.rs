@@ -130,7 +130,9 @@ async fn check_papers(net: &Net, paid: &[TransferId]) {
     for options in
         [String::new(), format!("--from {from}"), format!("--from {from} --archive archive")]
     {
-        let statement = at(net, 0, &format!("statement --owner {owner} {options}")).unwrap();
+        let statement =
+            at(net, 0, &format!("statement --owner {owner} {options} --manifest newest.json"))
+                .unwrap();
         std::fs::write(net.root().join("statement.json"), statement.to_string()).unwrap();
         run(net.root(), "statement --verify statement.json --manifest newest.json");
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use headwater_client::Error;
 use headwater_client::service::{Order, Scope, WalletService};
 use headwater_format::HeadId;
@@ -15,7 +16,8 @@ async fn a_reply_is_taken_only_if_it_names_what_was_asked() {
     let cases = include_str!("../../clients/cases/replies.json");
     for case in serde_json::from_str::<Vec<Value>>(cases).unwrap() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, reply) = (format!("http://{}", listener.local_addr().unwrap()), case["reply"].to_string());
+        let (url, reply) =
+            (format!("http://{}", listener.local_addr().unwrap()), case["reply"].to_string());
         let router = axum::Router::new().fallback(move || async move { reply });
         tokio::spawn(axum::serve(listener, router).into_future());
         let wallet = WalletService::new(&url, "token", None, HeadId([0xab; 32])).unwrap();
@@ -37,4 +39,21 @@ async fn a_reply_is_taken_only_if_it_names_what_was_asked() {
             _ => panic!("{}: {outcome:?}", case["name"]),
         }
     }
+}
+
+#[tokio::test]
+async fn a_conflict_is_not_hidden_by_a_partner_that_is_down() {
+    let conflict = r#"{ "error": { "code": "conflict", "message": "" } }"#;
+    let mut urls = Vec::new();
+    for reply in [(StatusCode::CONFLICT, conflict), (StatusCode::BAD_GATEWAY, "")] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(
+            axum::serve(listener, axum::Router::new().fallback(move || async move { reply }))
+                .into_future(),
+        );
+    }
+    let wallet = WalletService::new(&urls.join(","), "token", None, HeadId([0xab; 32])).unwrap();
+    let error = wallet.report(&Order { id: "mine".into(), ..Order::default() }).await.unwrap_err();
+    assert_eq!(error.code(), Some(headwater_client::api::ErrorCode::Conflict));
 }

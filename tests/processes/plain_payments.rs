@@ -80,9 +80,12 @@ async fn a_saved_payment_that_is_called_rejected_is_not_made_again() {
 async fn no_command_signs_for_a_head_that_only_the_member_names() {
     let net = Net::funded(spec(2)).await;
     let (to, own) = (net.head_address(member(1)), net.address(member(0)));
-    for command in
-        [&format!("pay {to} 5"), "withdraw 5", "deposit 5", &format!("rekey {own} --no-key")]
-    {
+    for command in [
+        &format!("pay {to} 5"),
+        "withdraw 5",
+        &format!("deposit 5 --to {to}"),
+        &format!("rekey {own} --no-key"),
+    ] {
         let command = format!("{command} --ledger {}", net.plan().ledger_url());
         let error = try_run_with(None, net.root(), &at(&net, &honest(&net), &command)).unwrap_err();
         assert!(error.contains("needs its head named"), "{error}");
@@ -120,4 +123,15 @@ async fn a_payment_whose_result_went_to_a_closed_pipe_is_not_made_again() {
     assert_eq!(cut_off.status().unwrap().code(), Some(1));
     assert_eq!(run(net.root(), &pay)["resumed"], true);
     assert_eq!(balance(&net, stranger(1)).await, 100);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposit_from_an_account_refunds_to_its_owner() {
+    let net = Net::funded(spec(2)).await;
+    let own = net.address(member(0));
+    let desk = Address::new(own.owner, Some(stranger(1).owner));
+    net.ledger_admin().unwrap().faucet(&[headwater_format::Entry::new(100, desk)]).await.unwrap();
+    let deposit = format!("deposit 5 --from {desk} --ledger {}", net.plan().ledger_url());
+    let id = text(&run(net.root(), &at(&net, &honest(&net), &deposit))["id"]).parse().unwrap();
+    assert_eq!(net.ledger_client().deposit(id).await.unwrap().unwrap().deposit.refund, own);
 }

@@ -113,7 +113,7 @@ async fn statements_archives_and_the_payout_agree() {
     assert_fails(&at, &format!("{whole} --to 999999 {node}"), "runs only from");
     assert_fails(&at, &format!("{whole} --to 2999-01-01 {node}"), "ends before");
 
-    let as_csv = format!("{period} {node} --out statement.csv");
+    let as_csv = format!("{period} {node} --out statement.csv --manifest manifest.json");
     let written =
         std::process::Command::new(BINARY).current_dir(&at).args(as_csv.split(' ')).output();
     assert!(written.unwrap().status.success());

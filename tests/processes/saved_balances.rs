@@ -81,7 +81,7 @@ async fn a_late_statement_is_counted_back_from_a_saved_balance_while_the_peer_is
     let balance = run(&at, &format!("balance {own} --last-saved {node}"));
     assert_eq!(balance["amount"], (DEPOSIT - 323).to_string());
     assert_eq!(balance["may_be_outdated"], true);
-    let command = format!("statement {own} --from {from} --to {to} {node}");
+    let command = format!("statement {own} --from {from} --to {to} {node} --own-member");
     let statement = run(&at, &command);
     assert_eq!(statement["basis"], "member");
     assert_eq!(statement["opening"]["balance"], (DEPOSIT - 300).to_string());

@@ -11,7 +11,9 @@ async fn a_statement_replaces_only_a_statement() {
     let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
     let write = |out: &str| {
         let whose = net.address(member(0));
-        let arguments = format!("statement {whose} --url {url} --token-file token --out {out}");
+        let arguments = format!(
+            "statement {whose} --url {url} --token-file token --manifest manifest.json --out {out}"
+        );
         let output = Command::new(BINARY).current_dir(&at).args(arguments.split(' ')).output();
         output.unwrap().status.success()
     };

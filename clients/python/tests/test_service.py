@@ -197,6 +197,7 @@ def test_a_customer_captures_cash_and_buys_a_bond(members, wallet_url, service, 
 
     own, file = members[0], tmp_path / "statement.xml"
     command = [os.environ["HEADWATER_BIN"], "statement", held.maker, "--asset", "EUR"]
+    command += ["--manifest", own["manifest_file"]]
     command += ["--url", own["url"], "--token-file", own["token_file"], "--out", file]
     command += ["--wallet", wallet_url, "--wallet-token-file", own["token_file"]]
     subprocess.run(command, check=True)

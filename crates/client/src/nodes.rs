@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use headwater_api::{ErrorBody, ErrorCode, HEAD_HEADER, READ_BUFFER_BYTES};
+use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
 use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::websocket::{self, Socket};
@@ -115,8 +115,7 @@ impl Nodes {
             }
             reply
         };
-        let names_head = request.headers().contains_key(HEAD_HEADER);
-        match self.endpoints.ask(wait, attempt, |miss| miss.cause(names_head)).await {
+        match self.endpoints.ask(wait, attempt, Miss::cause).await {
             Some(Ok(reply) | Err(Miss::Short(reply, _))) => {
                 Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0 })
             }
@@ -185,12 +184,14 @@ impl<T> From<Error> for Miss<T> {
 }
 
 impl<T> Miss<T> {
-    fn cause(&self, names_head: bool) -> Cause {
+    fn cause(&self) -> Cause {
         match self {
             Self::Short(_, cause) => *cause,
             Self::Failed(error) => match error.code() {
                 None => Cause::Connection,
-                Some(ErrorCode::Conflict) if names_head => Cause::Elsewhere,
+                Some(ErrorCode::Conflict) if matches!(error, Error::Api(it) if it.head.is_some()) => {
+                    Cause::Elsewhere
+                }
                 Some(ErrorCode::Pruned) => Cause::Gone,
                 Some(ErrorCode::NotHereYet) => Cause::Coming,
                 Some(code) if code.http_status() >= 500 => Cause::Server,

@@ -30,7 +30,7 @@ impl Anchor {
         let signers = closing.map(|it| it.1).filter(|it| manifest.at(*it).speaks_for(manifest));
         let lineage = Lineage::new(manifest.head_id());
         let anchor = Self { manifest: manifest.clone(), signers, lineage };
-        let (Source::Member(client), Some((last, _))) = (source, closing) else {
+        let (Source::Member(client, _), Some((last, _))) = (source, closing) else {
             return Ok(anchor);
         };
         if signers.is_some() {

@@ -12,6 +12,7 @@ use headwater_format::{Ancestor, AppliedRound, Certificate, Header, Manifest, Ro
 use headwater_store::{PartName, decode_part, encode_part};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest.json";
+const SETTLED_MS_FILE: &str = "settled-ms.json";
 /// Releases up to 0.4 wrote whole rounds into files named `FIRST-LAST.rounds`.
 const OLD_SUFFIX: &str = ".rounds";
 /// Then come the BLAKE3 hash of the rest, and the rounds.
@@ -107,6 +108,12 @@ impl Archive {
         self.settled.as_ref().map(|certificate| certificate.number())
     }
 
+    /// When the main ledger settled the head, if whoever saved the archive had that ledger.
+    pub(crate) fn settled_ms(&self) -> Result<Option<u64>> {
+        let path = self.folder.join(SETTLED_MS_FILE);
+        path.try_exists()?.then(|| headwater_files::read_json(&path)).transpose()
+    }
+
     /// Some of the rounds above `after`, ending with a certificate. Checked only for damage.
     pub fn rounds_after(&self, after: u64) -> Result<Vec<AppliedRound>> {
         let mut rounds: Vec<AppliedRound> = Vec::new();
@@ -155,10 +162,13 @@ impl Archive {
     }
 
     /// Durable on return. No reader goes past that certificate afterwards.
-    pub(crate) fn settle(&mut self, certificate: Certificate) -> Result<()> {
+    pub(crate) fn settle(&mut self, certificate: Certificate, time_ms: Option<u64>) -> Result<()> {
         certificate
             .verify_in_its_edition(&self.manifest)
             .context("the member sent a false certificate")?;
+        if let Some(time_ms) = time_ms {
+            replace(&self.folder.join(SETTLED_MS_FILE), pretty_json(&time_ms), Readers::OwnerOnly)?;
+        }
         let text = pretty_json(&Settlement { certificate });
         replace(&self.folder.join(SETTLEMENT_FILE), text, Readers::OwnerOnly)?;
         Self::open(&self.folder).map(|settled| *self = settled)

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::{Condition, ErrorCode};
 use headwater_client::{Client, Error};
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
-use headwater_format::{AppliedRound, encoded_len};
+use headwater_format::{AppliedRound, Manifest, encoded_len};
+use headwater_ledger_net::LedgerClient;
 use headwater_store::Thinning;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,7 @@ use tracing::{info, warn};
 use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
 use crate::source::{fetch_rounds, newest_saved};
+use crate::trust::{Settled, settlement};
 
 /// Rounds are written once they are this large or this old.
 const FILE_BYTES: usize = 16 << 20;
@@ -26,6 +28,7 @@ const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Archiver {
     client: Client,
+    ledger: Option<LedgerClient>,
     archive: Archive,
     chain: Chain,
     unwritten: Vec<AppliedRound>,
@@ -45,9 +48,19 @@ pub struct Saved {
 
 impl Archiver {
     /// Goes on where the archive ends. A new one starts where the member's history is whole from.
-    pub async fn open(client: Client, folder: &Path) -> Result<Self> {
+    /// With no `trusted` manifest it begins with the member's, so only [`crate::verify`] shows whose it is.
+    pub async fn open(
+        client: Client,
+        trusted: Option<Manifest>,
+        ledger: Option<LedgerClient>,
+        folder: &Path,
+    ) -> Result<Self> {
         let (shown, name) = (client.newest_manifest().await?, folder.display());
         let head = shown.head_id();
+        ensure!(
+            trusted.as_ref().is_none_or(|it| it.head_id() == head),
+            "the member is in head {head}, not the manifest's"
+        );
         create_folder(folder, Readers::OwnerOnly)?;
         let lock = File::open(folder).with_context(|| format!("cannot use {name}"))?;
         match lock.try_lock() {
@@ -55,7 +68,10 @@ impl Archiver {
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
         }
         if !folder.join(MANIFEST_FILE).exists() {
-            write_manifest(&folder.join(MANIFEST_FILE), &shown.on_its_word())?;
+            write_manifest(
+                &folder.join(MANIFEST_FILE),
+                &trusted.unwrap_or_else(|| shown.on_its_word()),
+            )?;
         }
         let archive = Archive::open(folder)?;
         ensure!(
@@ -70,7 +86,8 @@ impl Archiver {
         };
         let (unwritten, written_at) = (Vec::new(), Instant::now());
         Ok(Self {
-            client,
+            client: client.for_head(head),
+            ledger,
             archive,
             chain,
             unwritten,
@@ -150,8 +167,20 @@ impl Archiver {
             return Ok(false);
         }
         self.write()?;
+        let trusted = (self.archive.manifest(), self.ledger.as_ref());
+        let Settled { header, time_ms } = settlement(&self.client, trusted, status.saved).await?;
+        ensure!(
+            self.ledger.is_some() || self.archive.settled_on().is_none_or(|it| it == header.number),
+            "the archive has another settlement than this member, and only the main ledger can decide: set --ledger"
+        );
         // By number, as another node may answer, which has yet to hear of the settlement.
-        self.archive.settle(self.client.snapshot(status.saved).await?)?;
+        let certificate = self.client.snapshot(status.saved).await?;
+        ensure!(
+            certificate.header.reference() == header,
+            "the head has settled on snapshot {}, which this node lacks: use another",
+            header.number
+        );
+        self.archive.settle(certificate, time_ms)?;
         Ok(true)
     }
 

@@ -17,6 +17,7 @@ mod returns;
 mod source;
 mod statement;
 mod table;
+mod trust;
 mod verify;
 mod walk;
 
@@ -29,4 +30,5 @@ pub use lineage::Lineage;
 pub use render::{Format, Sheet, is_statement};
 pub use source::{Source, fetch_rounds, recent_certificate};
 pub use statement::{Bound, Given, Statement, Totals};
+pub use trust::Trust;
 pub use verify::{Verified, verify};

@@ -2,14 +2,17 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, ensure};
-use headwater_client::api::{Condition, OpenOffer};
-use headwater_format::Offered;
+use anyhow::{Context, Result, ensure};
+use headwater_client::Client;
+use headwater_client::api::OpenOffer;
+use headwater_format::{HeaderRef, Offered};
 use headwater_store::{Lens, Movement, MovementKind, Party};
 
-use crate::{Archive, Source};
+use crate::trust::{Settled, settlement};
+use crate::{Chain, Source, Trust};
 
-#[derive(Default)]
+const NOT_SEEN: &str = "the member has yet to see the settlement: try again";
+
 pub struct Returns {
     pub offers: Vec<Offered>,
     /// Of the settlement, if the source can tell.
@@ -19,9 +22,8 @@ pub struct Returns {
 impl Source {
     pub(crate) async fn settled_on(&self) -> Result<Option<u64>> {
         match self {
-            Self::Member(client) => {
-                let status = client.status().await?.member;
-                Ok((status.condition == Condition::Settled).then_some(status.saved))
+            Self::Member(client, trust) => {
+                Ok(settled(client, trust).await?.map(|it| it.header.number))
             }
             Self::Archive(archive) => Ok(archive.settled_on()),
         }
@@ -29,41 +31,72 @@ impl Source {
 
     /// Those that the party made, in a head that has settled.
     pub(crate) async fn returns(&self, party: Party) -> Result<Returns> {
-        let client = match self {
-            Self::Member(client) => client,
-            Self::Archive(archive) => return never_ended(archive, party),
+        let (client, trust) = match self {
+            Self::Member(client, trust) => (client, trust),
+            Self::Archive(archive) => {
+                let (offers, _) = self.never_ended(party, *self.snapshots().await?.end()).await?;
+                return Ok(Returns { offers, time_ms: archive.settled_ms()? });
+            }
         };
+        let Settled { header, time_ms } = settled(client, trust).await?.context(NOT_SEEN)?;
         let all = match party {
             Party::Address(it) => client.all_offers(&it, false).await?,
             Party::Account(it) => client.all_offers(&it, true).await?,
             Party::Owner(it) => client.owner_offers(&it).await?,
             Party::Everyone => unreachable!("a statement has a holder"),
         };
-        ensure!(all.offers.is_empty(), "the member has yet to see the settlement: try again");
+        ensure!(all.offers.is_empty(), NOT_SEEN);
         let own = all.returned.iter().filter(|it| party.includes(&it.maker));
-        Ok(Returns { offers: own.map(OpenOffer::offered).collect(), time_ms: all.returned_ms })
+        let offers = Vec::from_iter(own.map(OpenOffer::offered));
+        if trust.is_own_member {
+            return Ok(Returns { offers, time_ms });
+        }
+        let (proven, last) = self.never_ended(party, header.number).await?;
+        ensure!(
+            offers.len() <= proven.len() && last.is_none_or(|it| it == header),
+            "the member's history does not show the offers that it says the settlement gave back: use \
+             another or an archive, or add --own-member if it is your own"
+        );
+        Ok(Returns { offers: proven, time_ms })
+    }
+
+    /// By the source's rounds up to snapshot `last`, whose header it also gives.
+    async fn never_ended(
+        &self,
+        party: Party,
+        last: u64,
+    ) -> Result<(Vec<Offered>, Option<HeaderRef>)> {
+        let mut chain =
+            Chain::new(&self.manifest().await?, self.snapshots().await?.start().saturating_sub(1));
+        let (mut open, mut end) = (HashMap::new(), None);
+        while chain.after() < last {
+            let mut rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
+            chain.extend(&rounds)?;
+            rounds.retain(|it| it.header.number <= last);
+            end = rounds.last().map(|it| it.header.reference());
+            for movement in rounds.iter().flat_map(|it| Lens::ALL.movements(it, party)) {
+                let Movement { cursor, asset, amount, kind, .. } = movement;
+                match kind {
+                    MovementKind::Offered { entry, maker, offer, .. } if party.includes(&maker) => {
+                        let offered = Offered { entry, maker, asset, amount, offer: *offer };
+                        open.insert(entry, (cursor, offered));
+                    }
+                    MovementKind::OfferEnded { entry, .. } => _ = open.remove(&entry),
+                    _ => {}
+                }
+            }
+        }
+        let mut open = Vec::from_iter(open.into_values());
+        open.sort_by_key(|it| it.0);
+        Ok((open.into_iter().map(|it| it.1).collect(), end))
     }
 }
 
-fn never_ended(archive: &Archive, party: Party) -> Result<Returns> {
-    let Some(all) = archive.snapshots() else { return Ok(Returns::default()) };
-    let (mut open, mut after) = (HashMap::new(), all.start() - 1);
-    while after < *all.end() {
-        let rounds = archive.rounds_after(after)?;
-        after = rounds.last().map_or(u64::MAX, |it| it.header.number);
-        for movement in rounds.iter().flat_map(|it| Lens::ALL.movements(it, party)) {
-            let Movement { cursor, asset, amount, kind, .. } = movement;
-            match kind {
-                MovementKind::Offered { entry, maker, offer, .. } if party.includes(&maker) => {
-                    let offered = Offered { entry, maker, asset, amount, offer: *offer };
-                    open.insert(entry, (cursor, offered));
-                }
-                MovementKind::OfferEnded { entry, .. } => _ = open.remove(&entry),
-                _ => {}
-            }
-        }
+async fn settled(client: &Client, trust: &Trust) -> Result<Option<Settled>> {
+    // It ends a period too. A follower's own status may not show the settlement yet.
+    let horizon = client.horizon(0).await?;
+    if !horizon.is_settled {
+        return Ok(None);
     }
-    let mut open = Vec::from_iter(open.into_values());
-    open.sort_by_key(|it| it.0);
-    Ok(Returns { offers: open.into_iter().map(|it| it.1).collect(), time_ms: None })
+    settlement(client, (&trust.manifest, trust.ledger.as_ref()), horizon.snapshot).await.map(Some)
 }

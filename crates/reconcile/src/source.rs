@@ -9,7 +9,7 @@ use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
 use tokio::time::{Instant, sleep};
 
-use crate::{Archive, chain::Chain};
+use crate::{Archive, Trust, chain::Chain};
 
 /// For a round that is saved, and whose certificate the member is about to have.
 const GAP_WAIT_MS: u64 = 5000;
@@ -20,9 +20,8 @@ pub(crate) const CURRENT_PAUSE: Duration = Duration::from_millis(100);
 /// A member waits only a few seconds for its object store, and then says to ask again.
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
-#[expect(clippy::large_enum_variant, reason = "a command has one")]
 pub enum Source {
-    Member(Client),
+    Member(Client, Trust),
     Archive(Archive),
 }
 
@@ -37,7 +36,7 @@ pub struct Backing {
 impl Source {
     pub async fn manifest(&self) -> Result<Manifest> {
         match self {
-            Self::Member(client) => Ok(client.newest_manifest().await?.on_its_word()),
+            Self::Member(_, trust) => Ok(trust.manifest.clone()),
             Self::Archive(archive) => Ok(archive.manifest().clone()),
         }
     }
@@ -46,7 +45,7 @@ impl Source {
     /// itself. 0 is the empty head.
     pub(crate) async fn snapshots(&self) -> Result<RangeInclusive<u64>> {
         let (first, last) = match self {
-            Self::Member(client) => {
+            Self::Member(client, _) => {
                 let status = client.status().await?.member;
                 (status.history_from, status.saved)
             }
@@ -59,7 +58,7 @@ impl Source {
 
     /// If the source knows how the main ledger stands now.
     pub(crate) async fn ledger(&self) -> Result<Option<LedgerStatus>> {
-        let Self::Member(client) = self else { return Ok(None) };
+        let Self::Member(client, _) = self else { return Ok(None) };
         let ledger = client.status().await?.member.ledger;
         Ok(ledger.filter(|it| !it.is_lost))
     }
@@ -97,7 +96,7 @@ impl Source {
         {
             let to = certificate.number();
             let (ancestors, later) = match self {
-                Self::Member(client) => {
+                Self::Member(client, _) => {
                     let later = recent_certificate(client, manifest).await?;
                     (once_here(|| client.ancestors(later.number(), to)).await?, later)
                 }
@@ -118,7 +117,7 @@ impl Source {
         wanted: Option<u64>,
     ) -> Result<Vec<AppliedRound>> {
         let rounds = match self {
-            Self::Member(client) => fetch_rounds(client, after, wanted, true).await?,
+            Self::Member(client, _) => fetch_rounds(client, after, wanted, true).await?,
             Self::Archive(archive) => archive.rounds_after(after)?,
         };
         ensure!(!rounds.is_empty(), "no certificate backs snapshot {} yet: try again", after + 1);

@@ -267,8 +267,12 @@ impl Statement {
             return Ok((sum, Basis::Certificate));
         }
         let first = *self.source.snapshots().await?.start();
-        if let Source::Member(client) = &self.source
-            && if first == 0 { opening.number > FEW_SNAPSHOTS } else { given.own.is_none() }
+        if let Source::Member(client, trust) = &self.source
+            && if first == 0 {
+                trust.is_own_member && opening.number > FEW_SNAPSHOTS
+            } else {
+                given.own.is_none()
+            }
         {
             // The empty head may be nearer than any balance.
             let farthest = if first == 0 { 2 * opening.number } else { u64::MAX };
@@ -373,7 +377,7 @@ async fn reach(
     to: Option<Bound>,
 ) -> Result<(RangeInclusive<u64>, u64)> {
     let mut kept = source.snapshots().await?;
-    let Source::Member(client) = source else {
+    let Source::Member(client, _) = source else {
         let is_whole = source.settled_on().await? == Some(*kept.end());
         return Ok((kept, if is_whole { u64::MAX } else { 0 }));
     };

@@ -92,13 +92,16 @@ impl Source {
         last: u64,
         mut visit: impl FnMut(&Header, Vec<Line>) -> Result<()>,
     ) -> Result<()> {
-        let Self::Member(client) = self else {
+        let Self::Member(client, crate::Trust { is_own_member: true, .. }) = self else {
             let mut chain = Chain::resume(&anchor.manifest, from.clone());
             while chain.after() < last {
                 let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
                 chain.extend(&rounds)?;
                 for round in rounds.iter().filter(|round| round.header.number <= last) {
                     visit(&round.header, lines(round, party, asset))?;
+                    if let (Self::Member(client, _), true) = (self, round.header.number == last) {
+                        anchor.require_tied(client, &round.header, round.header.edition()).await?;
+                    }
                 }
             }
             return Ok(());

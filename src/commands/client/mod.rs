@@ -7,11 +7,12 @@ mod payer;
 mod plain;
 mod stall;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
+use headwater_files::read_manifest;
 use headwater_format::{Address, HeadAddress, HeadId, Manifest};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
@@ -113,9 +114,24 @@ impl LedgerArgs {
 
     /// The head's newest manifest, from a `trusted` one.
     pub async fn follow_amendments(&self, client: &Client, trusted: Manifest) -> Result<Manifest> {
-        let ledger = self.is_given().then(|| self.client()).transpose()?;
+        let ledger = self.client_if_given()?;
         let newest = Verifier::new(trusted, ledger, false).follow_amendments(client).await?;
         Ok(Arc::unwrap_or_clone(newest))
+    }
+
+    /// The same from a file, once the member is seen to be in its head.
+    pub async fn newest_of(&self, file: &Path, client: &Client) -> Result<Manifest> {
+        let (given, shown) = (read_manifest(file)?, client.newest_manifest().await?);
+        let (head, name) = (shown.head_id(), file.display());
+        ensure!(given.head_id() == head, "the member is in head {head}, not {name}'s");
+        if given.edition() >= shown.edition() {
+            return Ok(given);
+        }
+        self.follow_amendments(client, given).await
+    }
+
+    pub fn client_if_given(&self) -> Result<Option<LedgerClient>> {
+        self.is_given().then(|| self.client()).transpose()
     }
 
     pub fn client(&self) -> Result<LedgerClient> {

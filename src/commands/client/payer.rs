@@ -263,7 +263,7 @@ impl PayerArgs {
     }
 
     pub async fn member(&self, node: &NodeArgs, client: &Client) -> Result<Member> {
-        let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
+        let ledger = self.ledger.client_if_given()?;
         let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
         let nodes = node.nodes(client, verifier.head(), self.own_member)?;
         Ok(Member { client: client.for_head(verifier.head()), verifier, nodes })

@@ -48,7 +48,7 @@ async fn an_asset_is_deposited_paid_and_withdrawn_and_old_programs_see_none_of_i
         ["deposit 1000000 0", "deposit 500 0", "deposit 200 0", "paid -1250 0", "withdrawal -7 0"];
     assert_eq!(market.statement(&format!("--owner {} --asset EUR", own.owner)), lines);
     assert_eq!(market.statement(&format!("--owner {}", own.owner)), lines[..1]);
-    let arguments = format!("statement {payee} --asset EUR {node}");
+    let arguments = format!("statement {payee} --asset EUR {node} --manifest manifest.json");
     let sheet = Command::new(BINARY).current_dir(folder).args(arguments.split(' ')).output();
     let sheet = String::from_utf8(sheet.unwrap().stdout).unwrap();
     assert!(sheet.contains(",12.50,10012.50,") && sheet.ends_with(",EUR\n"), "{sheet}");

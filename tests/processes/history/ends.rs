@@ -84,6 +84,7 @@ async fn an_archive_ends_at_the_settlement_although_it_has_later_snapshots() {
     run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
     net.member(member(0)).start().unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    let save = format!("{save} --ledger {}", net.plan().ledger_url());
     assert_eq!(run(&books, &save)["last"], settled);
     let archive = Archive::open(&books.join("books")).unwrap();
     assert_eq!(*archive.snapshots().unwrap().end(), settled);

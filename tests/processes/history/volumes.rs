@@ -97,7 +97,10 @@ async fn an_old_statement_opens_from_a_kept_balance() {
     let period = format!("--from {} --to {}", kept.snapshot - 9, kept.snapshot - 8);
     let statement = run(
         &at,
-        &format!("statement --owner {} {period} --url {url} --token-file token", own.owner),
+        &format!(
+            "statement --owner {} {period} --url {url} --token-file token --own-member",
+            own.owner
+        ),
     );
     assert_eq!(statement["basis"], "member");
     assert_eq!(statement["opening"]["others_balance"], PAYEES.to_string());

@@ -67,7 +67,10 @@ impl Firm {
         let url = self.net.plan().member(in_head(head)).api_url();
         try_run(
             &self.net.folder(in_head(head)),
-            &format!("{command} --url {url} --token-file token"),
+            &format!(
+                "{command} --url {url} --token-file token --ledger {}",
+                self.net.plan().ledger_url()
+            ),
         )
     }
 

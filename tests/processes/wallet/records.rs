@@ -31,5 +31,8 @@ pub fn statement_with_ids(firm: &Firm, wallet: &Service) -> Value {
         wallet.url.lock().unwrap(),
         firm.folder.path().join("token").display()
     );
-    run(&firm.net.folder(member(0)), &command)
+    run(
+        &firm.net.folder(member(0)),
+        &format!("{command} --ledger {}", firm.net.plan().ledger_url()),
+    )
 }
