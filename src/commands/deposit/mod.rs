@@ -396,8 +396,15 @@ pub async fn send(
         Purse::new(Views::new(ledger, &manifest, file.from.owner), None, file.from, None);
     purse.note_tags(transfer, &file.former_tags);
     let offering = async {
-        purse.check_id_unused(transfer).await.context(NOT_THIS_RUN)?;
-        if let Err(refusal @ Refused(_)) = purse.offer(transfer).await
+        // Until the ledger has answered, as another deposit may take the id meanwhile.
+        let answer = loop {
+            purse.check_id_unused(transfer).await?;
+            match purse.offer(transfer).await {
+                answer @ (Ok(_) | Err(Refused(_))) => break answer,
+                Err(_) => tokio::time::sleep(purse::RETRY_PAUSE).await,
+            }
+        };
+        if let Err(refusal @ Refused(_)) = answer
             && !purse.is_made(transfer.id()).await?
         {
             let is_used = matches!(refusal, Refused(OfferError::TagUsed { .. }));

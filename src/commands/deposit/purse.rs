@@ -23,7 +23,7 @@ use crate::output::Output;
 pub const VALID_BLOCKS: u64 = 30;
 /// Unasked, a refund bids less than its value over this.
 const REFUND_FEE_SHARE: u64 = 10;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A deposit that this command makes, and the member that is asked when it is spendable.
 #[derive(Clone, Copy)]

@@ -54,7 +54,14 @@ impl Market {
 
     /// Each line's kind, with its own and others' amount. The statement must verify.
     fn statement(&self, whose: &str) -> Vec<String> {
-        run(&self.folder, &format!("statement {whose} --out statement.json {}", self.node));
+        run(
+            &self.folder,
+            &format!(
+                "statement {whose} --out statement.json {} --ledger {}",
+                self.node,
+                self.net.plan().ledger_url()
+            ),
+        );
         run(&self.folder, "statement --verify statement.json --manifest manifest.json");
         let written = std::fs::read(self.folder.join("statement.json")).unwrap();
         let written: Value = serde_json::from_slice(&written).unwrap();

@@ -175,7 +175,7 @@ async fn the_settlement_gives_open_offers_back_in_the_payout_the_list_and_statem
     assert_eq!(run(folder, &format!("trade list {taker} {node}"))["offers"], json!([]));
     let ledger = format!("--ledger {}", net.plan().ledger_url());
     run(folder, &format!("archive save kept {node} {ledger}"));
-    for source in [&ledger, "--archive kept"] {
+    for source in ["", "--archive kept"] {
         let lines = |whose: String| market.statement(&format!("{whose} {source}"));
         assert_eq!(lines(maker.to_string())[1..], ["offered -100 0", "returned 100 0"]);
         assert_eq!(lines(taker.to_string()).len(), 1);
