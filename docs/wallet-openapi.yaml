@@ -724,6 +724,8 @@ components:
         instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
+        webhook_errors: { type: object, additionalProperties: { type: string }, description: "By account: why its posts do not go on." }
+        webhook_places: { type: object, additionalProperties: { type: string }, description: "For the partner: how far each kind of item has been posted." }
         ledger_height: { type: [integer, "null"], description: "The main ledger's final height, for `valid_until`. Null while neither the ledger nor the firm's own member gives it." }
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }

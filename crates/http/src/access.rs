@@ -188,6 +188,14 @@ impl Grant {
         self.accounts.as_ref()
     }
 
+    /// Whether it has neither `accounts` nor a lower rate than the default.
+    pub fn has_no_limits(&self) -> bool {
+        let (own, usual) = (&self.config, TokenConfig::new("", self.config.scope));
+        self.accounts.is_none()
+            && own.requests_per_s >= usual.requests_per_s
+            && own.transfers_per_s >= usual.transfers_per_s
+    }
+
     /// A token that has an account has its sub-accounts too.
     pub fn covers(&self, address: &Address) -> bool {
         self.accounts().is_none_or(|own| own.contains(address) || own.contains(&address.account()))
@@ -199,8 +207,9 @@ impl Grant {
 
     /// Whether it may be the first to use this payment id.
     pub fn may_create(&self, id: &str) -> bool {
-        self.accounts.is_none()
-            || self.config.id_prefix.as_ref().is_some_and(|it| id.starts_with(it))
+        let has_prefix = self.config.id_prefix.as_ref().is_some_and(|it| id.starts_with(it));
+        // The wallet's own ids take tokens away.
+        self.accounts.is_none() || (has_prefix && !id.starts_with("headwater."))
     }
 
     /// For its WebSockets' frames that bring no transfer.

@@ -85,7 +85,8 @@ impl Connection {
         *self.slot() = None;
     }
 
-    fn take(&self, pool: &Pool, amount: usize) -> Option<Share> {
+    /// Some of another pool, for the token that was admitted last.
+    pub fn take(&self, pool: &Pool, amount: usize) -> Option<Share> {
         let holder = self.slot().as_ref()?.holder();
         pool.take(holder, amount, &self.0.closer)
     }

@@ -6,13 +6,16 @@ use std::net::IpAddr;
 use std::str::FromStr;
 
 use anyhow::Context;
+use headwater_format::hash_of;
 use reqwest::{Client, Method, RequestBuilder, Url};
 use serde::Deserialize;
 
 /// One URL, or several of one service with commas between them.
 ///
-/// `Display` and `Debug` leave out the user, the password and the query, which go only into
-/// requests. Any text makes one, because a parser that refused it would quote it. It is checked
+/// `Display` and `Debug` leave out the user, the password, the path and the query, which go only
+/// into requests. A short hash tells paths apart.
+///
+/// Any text makes one, because a parser that refused it would quote it. It is checked
 /// when a client is made.
 #[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(transparent)]
@@ -65,21 +68,22 @@ impl ServiceUrl {
     /// The pieces of its text that are never shown.
     pub fn hidden_parts(&self) -> Vec<String> {
         let hidden = |url: Self| {
-            let [_, user, _, query] = url.parts();
-            [user, query].map(String::from)
+            let [_, user, _, path, query] = url.parts();
+            [user, path, query].map(String::from)
         };
         self.each().into_iter().flat_map(hidden).filter(|it| it.len() > 1).collect()
     }
 
-    /// The scheme, the user and password, the place, and the query. It goes by the text, so that a
+    /// The scheme, the user and password, the host, the path, and the query. It goes by the text, so that a
     /// URL which cannot be parsed gives nothing away either.
-    fn parts(&self) -> [&str; 4] {
+    fn parts(&self) -> [&str; 5] {
         let is_scheme = |(it, _): &(&str, &str)| it.chars().all(|it| it.is_ascii_alphabetic());
         let start = self.0.split_once("://").filter(is_scheme).map_or(0, |(it, _)| it.len() + 3);
         let (scheme, rest) = self.0.split_at(start);
         let (user, rest) = rest.split_at(rest.rfind('@').map_or(0, |at| at + 1));
         let (place, query) = rest.split_at(rest.find(['?', '#']).unwrap_or(rest.len()));
-        [scheme, user, place, query]
+        let (host, path) = place.split_at(place.find('/').unwrap_or(place.len()));
+        [scheme, user, host, path, query]
     }
 
     pub fn is_valid(&self) -> bool {
@@ -104,8 +108,11 @@ pub(crate) fn ip_of(url: &Url) -> Option<IpAddr> {
 impl fmt::Display for ServiceUrl {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let shown = |url: Self| {
-            let [scheme, _, place, _] = url.parts();
-            format!("{scheme}{}", place.trim_end().trim_end_matches('/'))
+            let [scheme, _, host, path, _] = url.parts();
+            match path.trim_end().trim_end_matches('/') {
+                "" => format!("{scheme}{}", host.trim_end()),
+                path => format!("{scheme}{host}/[{:.6}]", hash_of("url path", &path).to_string()),
+            }
         };
         f.write_str(&self.each().into_iter().map(shown).collect::<Vec<_>>().join(","))
     }
@@ -160,7 +167,10 @@ mod tests {
     #[test]
     fn a_request_carries_the_password_and_its_errors_cannot() {
         let url = ServiceUrl::from("https://acme:a,b@a.example/base/,https://b.example");
-        assert_eq!(url.to_string(), "https://a.example/base,https://b.example");
+        let shown = url.to_string();
+        assert!(shown.starts_with("https://a.example/[") && shown.ends_with("],https://b.example"));
+        assert!(!shown.contains("base"), "a gateway may have its key in the path");
+        assert_ne!(url.each()[0].to_string(), ServiceUrl::from("https://a.example/x").to_string());
         let http = crate::client_builder("http://127.0.0.1", None).unwrap().build().unwrap();
         let request = url.each()[0].join("/v1/info").request(&http, Method::GET).build().unwrap();
         assert_eq!(request.url().as_str(), "https://a.example/base/v1/info");

@@ -1,7 +1,6 @@
 //! What a token that is limited to some accounts may see and do. `docs/access.md` is the manual.
 
 mod answers;
-pub mod cursors;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -1,10 +1,14 @@
 //! Callers store cursors, and may come back with one in the next head, where it would skip much. So
 //! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
 
+mod asked;
+
 use headwater_book::{IdHash, Place};
 use headwater_client::api::{ApiError, ErrorCode, HeadMark};
 use headwater_format::{Address, HeadId, hash_of};
 use headwater_store::Cursor;
+
+pub use asked::Asked;
 
 pub fn of_other_head() -> ApiError {
     ApiError::new(

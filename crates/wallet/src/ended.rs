@@ -12,7 +12,7 @@ use crate::cursors::{read_ended, tag, unreadable, write_ended};
 pub struct Reader {
     pub place: Place,
     /// The snapshot at which it began, or 0 if that is not known.
-    start: u64,
+    pub start: u64,
     /// Empty until it has had a page.
     tags: BTreeSet<u32>,
 }

@@ -11,17 +11,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_book::{Bar, LateSweep, Signer};
-use headwater_client::api::PaymentsQuery;
-use headwater_format::Address;
+use headwater_client::api::{ApiError, PaymentsQuery};
+use headwater_format::{Address, HeadId, hash_of};
 use headwater_store::{Cursor, Lens, Party};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Node;
-use crate::cursors::beyond_the_end;
+use crate::cursors::{Asked, beyond_the_end};
 use crate::questions::api_error;
 use crate::report::explain_bar;
+use crate::sealed::{self, Sealing};
 use crate::state::ServiceState;
+use crate::turns::Taker;
 use crate::verifier::{Depth, address_of, feed_query};
 pub use item::Incoming;
 pub use places::Places;
@@ -34,9 +35,6 @@ const SECOND_OPINION_INTERVAL: Duration = Duration::from_secs(5);
 const SECOND_OPINION_PATIENCE: Duration = Duration::from_secs(3);
 const FORMERS_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Each takes a connection to a member, and callers may have all the other files.
-pub static READS: Semaphore = Semaphore::const_new(32);
-static HINTS: Semaphore = Semaphore::const_new(64);
 /// For a reader that gets no hint.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -44,6 +42,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Account {
     pub address: Address,
     pub since: u64,
+    pub sealing: Sealing,
     former_since: u64,
     lists_formers: bool,
     /// When a member that is not in use was last asked, and how many have been.
@@ -52,10 +51,18 @@ pub struct Account {
 }
 
 impl Account {
-    pub fn new(&Signer { address, ref formers, since, former_since, .. }: &Signer) -> Self {
+    pub fn new(
+        &Signer { address, ref formers, since, former_since, ref key, .. }: &Signer,
+        head: HeadId,
+    ) -> Self {
         Self {
             address,
             since,
+            sealing: Sealing {
+                key: hash_of("wallet cursor key", &(key.seed(), head)).0,
+                account: address,
+                plain_through: None,
+            },
             former_since,
             lists_formers: !formers.is_empty(),
             second_opinions: (Instant::now(), 0).into(),
@@ -89,6 +96,8 @@ pub struct Feed<'a> {
     account: &'a Account,
     part: Part,
     lens: Lens,
+    taker: Taker,
+    sealing: Sealing,
     /// The last of `sources`.
     party: Party,
     /// Each address with its last snapshot. Once an address is given up, a thief could pay in there,
@@ -139,7 +148,47 @@ impl<'a> Feed<'a> {
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        Ok(Self { service, name, account, part, lens, party, sources, left_out, late_sweep })
+        let (taker, sealing) = (Taker::Wallet, account.sealing);
+        Ok(Self {
+            service,
+            name,
+            account,
+            part,
+            lens,
+            taker,
+            sealing,
+            party,
+            sources,
+            left_out,
+            late_sweep,
+        })
+    }
+
+    /// Without this, it is the webhook's.
+    pub fn for_caller(self, taker: Taker, sealing: Sealing) -> Self {
+        Self { taker, sealing, ..self }
+    }
+
+    fn asked(&self) -> Asked {
+        Asked { lens: self.lens, sub_accounts: self.part == Part::All }
+    }
+
+    pub fn cursor(&self, places: &Places) -> String {
+        let mut places = places.clone();
+        let hidden = places.all_mut().into_iter().filter(|_| self.sealing.hides());
+        let hidden = Vec::from_iter(hidden.map(|at| std::mem::take(&mut at.position)));
+        let plain = places.write(&self.sources, self.service.core.members.head);
+        self.sealing.close(format!("{plain}{}", self.asked()), &hidden)
+    }
+
+    pub fn places_in(&self, cursor: &str) -> Result<Places, ApiError> {
+        let (plain, has_had_all) = self.asked().take_off(sealed::split(cursor).0)?;
+        let mut places = Places::read(plain, self.service.core.members.head)?;
+        self.sealing.open(cursor, places.all_mut())?;
+        if !has_had_all && places.furthest() > places.start() {
+            return Err(Asked::read_again(self.cursor(&Places::new(places.start(), []))));
+        }
+        Ok(places)
     }
 
     /// Call it before the first `read`.
@@ -156,7 +205,7 @@ impl<'a> Feed<'a> {
         let mut hinted = None;
         loop {
             let follows = Instant::now() < deadline;
-            let turn = READS.acquire().await?;
+            let turn = self.service.reads.take(self.taker).await;
             let mut page = members.ask(|node| self.page(node, places, follows)).await?;
             let mut onward = places.clone();
             onward.advance(sources, page.next);
@@ -175,7 +224,7 @@ impl<'a> Feed<'a> {
                 let mut after = places.clone();
                 for item in &mut page.payments {
                     after.advance(sources, item.at.after());
-                    item.cursor = after.write(sources, members.head);
+                    item.cursor = self.cursor(&after);
                 }
                 return Ok(page);
             }
@@ -192,7 +241,9 @@ impl<'a> Feed<'a> {
 
     /// Returns once a member says that the address has done something, which is taken for no more.
     async fn await_hint(&self, from: Cursor, wait: Duration) {
-        let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
+        let Some(_turn) = self.service.hints.take_if_free(self.taker) else {
+            return sleep(wait.min(POLL_INTERVAL)).await;
+        };
         let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
         let query =
             &PaymentsQuery { from, limit: Some(1), wait_ms, ..feed_query(self.party, self.lens) };

@@ -23,6 +23,8 @@ pub(crate) struct Learnt {
     pub in_force: u32,
     /// The lowest snapshot that was seen to take links.
     pub links_from: Option<u64>,
+    /// See [`Verifier::first_seen`].
+    pub first_seen: Option<u64>,
     /// Of the heads before this one, whose ids the journal still reports.
     pub earlier_units: Vec<Unit>,
 }

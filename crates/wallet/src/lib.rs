@@ -31,11 +31,13 @@ mod readers;
 mod remote;
 mod report;
 mod routes;
+mod sealed;
 mod service;
 mod state;
 mod sub_accounts;
 mod succession;
 mod time;
+mod turns;
 mod verifier;
 mod webhook;
 

@@ -49,6 +49,8 @@ struct Status {
     cancelled: u64,
     failed: u64,
     accounts: BTreeMap<String, Account>,
+    #[serde(default)]
+    webhook_places: BTreeMap<String, String>,
 }
 
 #[derive(Deserialize)]
@@ -173,6 +175,7 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
 
 /// So that a take-over posts little again.
 fn follow_posts(service: &ServiceState, status: &Status) {
+    service.delivered.follow(&status.webhook_places);
     for Account { address, webhook_cursor, sub_accounts_cursor, former_cursors } in
         status.accounts.values()
     {
@@ -293,6 +296,7 @@ mod tests {
             cancelled: 0,
             failed: 0,
             accounts: BTreeMap::new(),
+            webhook_places: BTreeMap::new(),
         };
         let (mut idle, mut verdicts) = (Idle::default(), Vec::new());
         for (saved, own) in [

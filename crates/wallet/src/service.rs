@@ -5,8 +5,7 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use futures_util::future::OptionFuture;
+use anyhow::{Context, Result, anyhow};
 use headwater_book::{Config, Effects, Role, Task};
 use headwater_http::{Server, on_hangup};
 use tokio::sync::watch;
@@ -16,9 +15,10 @@ use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
 use crate::readers::Readers;
-use crate::routes::router;
+use crate::routes::{room, router};
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
+use crate::turns::Turns;
 use crate::webhook::{Delivered, deliver_all};
 use crate::{Journal, Setup, Verifier, keys, learnt, partner};
 
@@ -52,7 +52,8 @@ impl Service {
             signers,
             remotes,
         } = setup;
-        let accounts = signers.iter().map(|(name, it)| (name.clone(), Account::new(it))).collect();
+        let accounts =
+            signers.iter().map(|(name, it)| (name.clone(), Account::new(it, head))).collect();
         let role = if remotes.partner.is_some() { Role::Standby } else { Role::Service };
         let ((reloaded, remotes), file) = (watch::channel(remotes), path.clone());
         on_hangup("members, partner and webhook", move || {
@@ -117,30 +118,35 @@ impl Service {
                 delivered,
                 sub_accounts,
                 readers: self.readers,
+                reads: Turns::new(32),
+                hints: Turns::new(64),
+                requests: Turns::new(64),
+                room: room::new(),
                 term: 0.into(),
                 balances: Default::default(),
             });
             let router = router(server.access(), service.clone());
-            let background = async {
-                let partnering =
-                    OptionFuture::from(service.partner().map(|_| partner::run(&service)));
-                let posting = OptionFuture::from(service.webhook().map(|_| deliver_all(&service)));
-                tokio::join!(
-                    partnering,
-                    posting,
-                    crate::lapses::take_back_all(&service),
-                    keys::follow_changes(&service, &path),
-                    service.core.members.verifier.keep_asking_ledger(),
-                    pending::<()>()
-                )
-            };
+            let verifier = &service.core.members.verifier;
+            let partnering = only_if(service.partner().is_some(), partner::run(&service));
+            let posting = only_if(service.webhook().is_some(), deliver_all(&service));
+            // A wallet that ran on without one of these would look healthy.
+            let has_ended = |task| Err(anyhow!("the wallet cannot go on {task}: start it again"));
             tokio::select! {
                 () = server.serve(router, shutdown) => Ok(()),
-                _ = background => Ok(()),
-                failed = learnt::keep_saving(&self.folder, &service.core.members.verifier) => failed,
+                () = partnering => has_ended("following its partner"),
+                () = posting => has_ended("posting to its webhook"),
+                _ = crate::lapses::take_back_all(&service) => has_ended("taking back offers"),
+                _ = keys::follow_changes(&service, &path) => has_ended("following changes of key"),
+                () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
+                why = service.sub_accounts.failure() => Err(why),
+                failed = learnt::keep_saving(&self.folder, verifier) => failed,
             }
         };
         self.core.run(self.remotes, self.verifier.clone(), serving).await?;
         learnt::save(&self.folder, &self.verifier.learnt())
     }
+}
+
+async fn only_if(is_wanted: bool, task: impl Future<Output = ()>) {
+    if is_wanted { task.await } else { pending().await }
 }

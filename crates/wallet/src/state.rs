@@ -5,12 +5,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use headwater_format::{Address, Manifest};
+use headwater_http::Pool;
 
 use crate::RemoteWallet;
 use crate::core::Handle;
 use crate::incoming::Account;
 use crate::link::LinkState;
 use crate::sub_accounts::SubAccounts;
+use crate::turns::Turns;
 use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
@@ -26,6 +28,14 @@ pub struct ServiceState {
     pub delivered: Delivered,
     pub readers: crate::readers::Readers,
     pub sub_accounts: SubAccounts,
+    /// Each read takes a connection to a member, and callers may have all the other files.
+    pub reads: Turns,
+    /// For waiting at a member until it has news.
+    pub hints: Turns,
+    /// For limited tokens' messages to the engine.
+    pub requests: Turns,
+    /// For the orders of requests that are not answered yet.
+    pub room: Pool,
     /// Rises past the partner's at each take-over. Of two that pay, the one with the lower gives way.
     pub term: AtomicU64,
     /// Each account's last balance, for when no member gives one.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::order_log::{Damage, Item};
 use headwater_book::{Refusal, SeriesId};
@@ -16,6 +16,7 @@ use headwater_format::{Address, HeadId};
 use headwater_http::access::Grant;
 use headwater_http::{Scope, TokenConfig, TokenId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::Time;
 use crate::core::Wallet;
@@ -78,6 +79,8 @@ pub struct SubAccounts {
     /// Held through a whole change, so that `known` never waits for the disk.
     log: Mutex<Log>,
     known: Mutex<Known>,
+    /// Why a write has failed. A commit behind that one would make the file read as damaged.
+    failure: watch::Sender<Option<String>>,
 }
 
 /// An index into [`Known::accounts`], and a number.
@@ -135,10 +138,16 @@ fn load(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Vec<Ch
     if has_lost || found.head != Some(head) {
         found.tasks.iter_mut().flat_map(|it| &mut it.subs).for_each(|it| it.1 = <_>::default());
     }
-    if found.damage.is_some() && path.exists() {
-        damage.push(String::from(match has_lost {
-            true => "its list of sub-accounts has lost some: open them again, and make new tokens",
-            false => "its list of sub-accounts had a bad part, which was not needed",
+    if let Some(found) = found.damage.filter(|_| path.exists()) {
+        damage.push(String::from(match found {
+            Damage::Lost => {
+                "its list of sub-accounts has lost some: open them again, and make new tokens"
+            }
+            Damage::TornEnd => {
+                "its list of sub-accounts ends in a torn write, as after a crash. If there was \
+                 none, open the newest sub-accounts and make the newest tokens again"
+            }
+            Damage::Mended => "its list of sub-accounts had a bad part, which was not needed",
         }));
     }
     Ok(found.tasks)
@@ -162,7 +171,7 @@ impl SubAccounts {
             subs: subs.iter().map(|(number, sub)| (*number, *sub)).collect(),
         });
         let log = Log::write(&path, head, &all.collect::<Vec<_>>())?;
-        Ok(Self { log: log.into(), known: known.into() })
+        Ok(Self { log: log.into(), known: known.into(), failure: watch::Sender::default() })
     }
 
     pub fn get(&self, address: Address) -> Option<SubAccount> {
@@ -212,9 +221,19 @@ impl SubAccounts {
             subs.retain(|&(number, sub)| Some(sub) > self.get(account.sub_account(number)));
             !subs.is_empty()
         });
-        log.append(&changes)?;
+        ensure!(self.failure.borrow().is_none(), "an earlier write has failed");
+        let written = log.append(&changes);
+        written.inspect_err(|why| _ = self.failure.send_replace(Some(format!("{why:#}"))))?;
         changes.into_iter().for_each(|change| self.known().apply(change));
         Ok(())
+    }
+
+    /// Completes once a write has failed. The wallet must then end.
+    pub async fn failure(&self) -> anyhow::Error {
+        let mut failure = self.failure.subscribe();
+        let why = failure.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
+        anyhow!("{}", why.unwrap_or_default())
+            .context("the wallet cannot write its journal: check the disk, and start it again")
     }
 
     fn set(&self, address: Address, sub: SubAccount) -> Result<()> {
@@ -328,5 +347,32 @@ mod tests {
         std::fs::write(here.path().join(FILE), bytes).unwrap();
         let (damaged, damage) = read(here.path());
         assert!(damaged.grant(old).is_none() && damage[0].contains("new tokens"));
+    }
+
+    #[test]
+    fn a_torn_end_is_not_called_harmless() {
+        let folder = tempfile::tempdir().unwrap();
+        let (list, path) = (read(folder.path()).0, folder.path().join(FILE));
+        let before = std::fs::read(&path).unwrap().len();
+        list.open(Address::owner_only(SecretKey::generate().public()), &[7]).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[before..].fill(0);
+        std::fs::write(&path, bytes).unwrap();
+        assert!(read(folder.path()).1[0].contains("open the newest sub-accounts"));
+    }
+
+    #[tokio::test]
+    async fn nothing_is_written_behind_a_write_that_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (list, token) = (read(folder.path()).0, Token::generate().id());
+        let customer = Address::owner_only(SecretKey::generate().public()).sub_account(7);
+        list.set_token(TokenChange::now(customer), 1, Some((token, Scope::Pay))).unwrap();
+        let mut read_only = std::fs::File::open(folder.path().join(FILE)).unwrap();
+        for _ in 0..2 {
+            std::mem::swap(list.log.lock().unwrap().file(), &mut read_only);
+            assert!(list.open(customer.account(), &[8]).is_err());
+        }
+        list.failure().await;
+        assert!(read(folder.path()).0.grant(token).is_some());
     }
 }

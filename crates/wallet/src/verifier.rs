@@ -21,10 +21,12 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{BadReceipt, Certificate, HeadId, Header, Manifest, TransferId, Unit};
+use headwater_format::{
+    Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId, Unit,
+};
 use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, Lineage, fetch_rounds};
-use headwater_store::{Movement, MovementKind};
+use headwater_store::Movement;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -69,6 +71,7 @@ pub struct Verifier {
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
+    first_seen: OnceLock<u64>,
     settled: OnceLock<Settlement>,
     /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
     links_from: AtomicU64,
@@ -93,6 +96,7 @@ impl Verifier {
             head,
             reads_all,
             saved,
+            first_seen: OnceLock::new(),
             settled,
             links_from: u64::MAX.into(),
             has_sought_links: false.into(),
@@ -225,6 +229,11 @@ impl Verifier {
         !self.has_only_links_from(movement.cursor.snapshot)
     }
 
+    /// Where the head was when this journal first saw it under release 0.9.0 or later.
+    pub(crate) fn first_seen(&self) -> Option<u64> {
+        self.first_seen.get().copied()
+    }
+
     /// No member that is up to date has saved less.
     pub(crate) fn proven_saved(&self) -> u64 {
         self.settled().unwrap_or_else(|| self.saved.load(Relaxed))
@@ -275,12 +284,20 @@ impl Verifier {
         Ok(certificate.header)
     }
 
-    /// A deposit has no receipt, and is paid out whether or not its round is saved.
-    async fn require_all_saved(&self, client: &Client, found: &[Movement]) -> Result<()> {
-        match found.iter().rfind(|it| !matches!(it.kind, MovementKind::Deposit { .. })) {
-            Some(last) => self.require_saved(client, last.cursor.snapshot, last.id).await,
-            None => Ok(()),
+    /// Fails unless holds, a later certificate or the settlement show that snapshot saved. Its own
+    /// certificate is not enough: a liar may have hidden that, and a close then refunds its deposits.
+    /// The proof is that of an account's record, and `address` is any that the token may read.
+    pub async fn require_saved_through(
+        &self,
+        client: &Client,
+        snapshot: u64,
+        address: Address,
+    ) -> Result<()> {
+        if snapshot > self.proven_saved() {
+            self.record(client, address.account()).await?;
         }
+        ensure!(snapshot <= self.proven_saved(), "it does not prove snapshot {snapshot} saved");
+        Ok(())
     }
 
     /// A certificate alone may be one that a liar has hidden from the other members.

@@ -17,8 +17,8 @@ use headwater_files::read_secret;
 use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
 use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
-use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, StatusCode};
 use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
@@ -45,20 +45,35 @@ pub struct Webhook {
     url: ServiceUrl,
     signer: Hmac<Sha256>,
     pub has_sub_accounts: bool,
-    lens: Lens,
+    pub lens: Lens,
     has_batches: bool,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it answers 413 Payload Too Large")]
+struct TooLarge;
+
 /// Ends when the core does.
 pub async fn deliver_all(service: &ServiceState) {
-    let parts = service.webhook().map_or(&[][..], |it| it.parts());
-    let streams =
-        service.accounts.keys().flat_map(|name| parts.iter().map(move |part| (name, *part)));
-    let accounts = join_all(streams.map(|(name, part)| deliver(service, name, part)));
+    let accounts = join_all(service.accounts.keys().map(|name| deliver(service, name)));
     tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
 }
 
-async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
+/// As [`Retry::check`], and the status shows an error for as long as it lasts.
+async fn check<T>(
+    (service, name): (&ServiceState, &str),
+    retry: &mut Retry,
+    result: Result<T>,
+) -> Option<T> {
+    match &result {
+        Ok(_) => service.delivered.troubles.lock().remove(name),
+        Err(why) => service.delivered.troubles.lock().insert(name.into(), format!("{why:#}")),
+    };
+    retry.check(result).await
+}
+
+async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
+    let (of, mut most_at_once) = ((service, name), MAX_LIMIT);
     let (mut reading, mut complaint) = (Retry::new("the feed", INTERVAL), String::new());
     let (delivered, is_paying) =
         (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
@@ -67,12 +82,17 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
             sleep(INTERVAL).await;
             continue;
         }
-        let lens = service.webhook()?.lens;
-        let Some(feed) = reading.check(Feed::of(service, name, part, lens).await).await else {
+        let webhook = service.webhook()?;
+        let (lens, parts) = (webhook.lens, webhook.parts());
+        let part = if webhook.has_sub_accounts { Part::All } else { Part::Own };
+        let Some(feed) = check(of, &mut reading, Feed::of(service, name, part, lens).await).await
+        else {
             continue;
         };
         let listed = feed.sources.iter().map(|it| it.0).chain(feed.left_out.iter().copied());
-        let known = listed.filter_map(|it| Some((it, delivered.place((it, part))?)));
+        let least =
+            |address| parts.iter().map(|part| delivered.least((address, *part), lens)).min();
+        let known = listed.filter_map(|it| Some((it, least(it)??)));
         let mut places = Places::new(Cursor::default(), known);
         feed.meet(&mut places);
         let page = feed.read(&mut places, MAX_LIMIT, FEED_WAIT).await;
@@ -85,18 +105,20 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
             let members = &service.core.members;
             let date =
                 |it: Node| async move { members.verifier.time_before(&it.client, first).await };
-            let Some(until_ms) = reading.check(members.ask(date).await).await else { continue };
+            let Some(until_ms) = check(of, &mut reading, members.ask(date).await).await else {
+                continue;
+            };
             error!(
                 account = name,
                 first, "what came in before this snapshot is not posted: that history is gone"
             );
             let account = (name, service.accounts[name].address);
             let gap = Incoming::gap(account, from, (first, Time(until_ms)), members.head);
-            post_first(service, &[gap]).await?;
-            delivered.advance(&feed.sources, part, kept);
+            post_first(of, &[gap], &mut most_at_once).await?;
+            delivered.advance(&feed.sources, parts, lens, kept);
             continue;
         }
-        let Some(page) = reading.check(page).await else { continue };
+        let Some(page) = check(of, &mut reading, page).await else { continue };
         let why = match feed.left_out.first() {
             _ if page.is_far_behind => LONG_READ.into(),
             Some(former) => format!(
@@ -111,29 +133,33 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
             continue;
         }
         // The partner may have posted some meanwhile.
-        let known =
-            Vec::from_iter(feed.sources.iter().map(|it| (it.0, delivered.place((it.0, part)))));
         let mut payments = page.payments;
-        payments.retain(|it| {
-            known.iter().all(|(of, at)| !of.covers(&it.address) || Some(it.at) >= *at)
-        });
+        payments.retain(|item| !delivered.has(item));
         let mut rest = &payments[..];
         while !rest.is_empty() {
-            let posted = rest.split_off(..post_first(service, rest).await?)?;
-            delivered.advance(&feed.sources, part, posted.last()?.at.after());
+            let posted = rest.split_off(..post_first(of, rest, &mut most_at_once).await?)?;
+            delivered.advance(&feed.sources, parts, lens, posted.last()?.at.after());
         }
-        delivered.advance(&feed.sources, part, page.next);
+        delivered.advance(&feed.sources, parts, lens, page.next);
     }
 }
 
 /// Until the receiver has taken one post. Returns how many of the payments it had.
-async fn post_first(service: &ServiceState, payments: &[Incoming]) -> Option<usize> {
+async fn post_first(
+    of @ (service, _): (&ServiceState, &str),
+    payments: &[Incoming],
+    most_at_once: &mut usize,
+) -> Option<usize> {
     let mut retry = Retry::new("the webhook", LONGEST_PAUSE);
     loop {
         let webhook = service.webhook()?;
+        let payments = &payments[..payments.len().min(*most_at_once)];
         let post = if webhook.has_batches { Post::batch(payments) } else { Post::of(&payments[0]) };
         let count = post.count;
-        if retry.check(webhook.post(post, &service.delivered).await).await.is_some() {
+        let posted = webhook.post(post, &service.delivered).await;
+        if count > 1 && posted.as_ref().is_err_and(|error| error.is::<TooLarge>()) {
+            *most_at_once = count / 2;
+        } else if check(of, &mut retry, posted).await.is_some() {
             return Some(count);
         }
     }
@@ -212,6 +238,7 @@ impl Webhook {
             self.endpoints.leave(&endpoint);
         }
         let status = status?;
+        ensure!(status != StatusCode::PAYLOAD_TOO_LARGE, TooLarge);
         ensure!(is_taken, "it answers {status}");
         Ok(())
     }

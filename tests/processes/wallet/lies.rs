@@ -247,7 +247,12 @@ async fn with_no_ledger_no_id_fails_on_a_members_word() {
     firm.config["members"].as_array_mut().unwrap().pop();
     firm.config["ledger"] = json!(dead_url().await);
     firm.config["members"][0]["own"] = json!(true);
+    // A new journal takes no order until a link of its own is saved.
+    liar.tell(Lie::None);
     let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.process.stop().await.unwrap();
+    firm.crash_and(|_| liar.tell(Lie::Settled)).await;
     assert_eq!(firm.submit("rent", 7).await["status"], "pending");
     wait_for_log(&firm.process, "cannot use this member").await;
     assert_eq!(firm.submit("rent", 7).await["status"], "pending");

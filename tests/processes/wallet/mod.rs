@@ -2,6 +2,7 @@
 
 pub mod api;
 mod batches;
+mod customers;
 mod deposits;
 mod desk;
 pub mod feeds;

@@ -2,7 +2,7 @@
 
 use headwater_client::wallet::Wallet;
 use headwater_format::{Asset, Entry, Unit};
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
 use super::feeds::{Shop, names, pay_in};
@@ -81,4 +81,111 @@ async fn a_member_sets_neither_the_present_nor_the_height_and_disowns_no_cursor(
         assert!(status["ledger_height"].as_u64() <= Some(height), "{status}");
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_or_a_webhook_that_asks_for_more_gets_what_it_had_passed() {
+    let (mut firm, null) = (firm_with_euros().await, Value::Null);
+    let shop = Shop::of(&mut firm).await;
+    busy_round(&firm).await;
+    pay_in(&firm, firm.account, "coin").await;
+    let firm = firm.started().await;
+    let cursor = shop.until("coin").await.pop().unwrap()["data"]["cursor"].clone();
+    let more = async |from: &Value| {
+        let path = format!("/v1/incoming?all_assets=true&from={}", text(from));
+        firm.until(Method::GET, &path, &null, |it| it["error"]["code"] != "not_ready").await
+    };
+    let refused = more(&cursor).await;
+    assert_eq!(refused["error"]["code"], "conflict", "{refused}");
+    assert_eq!(
+        more(&refused["error"]["resume_from"]).await["payments"].as_array().unwrap().len(),
+        7
+    );
+
+    let is_saved = || async { Ok(std::fs::metadata(firm.home.join("journal/webhook.json"))?) };
+    headwater_devnet::wait_for(None, is_saved).await.unwrap();
+    let mut config = firm.config.clone();
+    config["webhook"]["all_assets"] = json!(true);
+    firm.restart_with(&config).await;
+    pay_in(&firm, firm.account, "last").await;
+    let posts = shop.until("last").await;
+    assert_eq!(posts.iter().filter(|it| it["data"]["code"] == "EUR").count(), 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn posts_keep_one_order_across_sub_accounts_in_batches_that_the_receiver_can_take() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (taken, mut posts) = tokio::sync::mpsc::unbounded_channel();
+    let receive = async move |axum::Json(body): axum::Json<Value>| {
+        let events = body["events"].as_array().unwrap();
+        if events.len() > 2 {
+            return StatusCode::PAYLOAD_TOO_LARGE;
+        }
+        events.iter().for_each(|event| _ = taken.send(event["data"].clone()));
+        StatusCode::OK
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _ = Shop::of(&mut firm).await;
+    firm.config["webhook"]["url"] = json!(format!("http://{}/", listener.local_addr().unwrap()));
+    let router = axum::Router::new().route("/", axum::routing::post(receive));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    for setting in ["batches", "sub_accounts"] {
+        firm.config["webhook"][setting] = json!(true);
+    }
+    for (sub, reference) in [(7, "a"), (0, "b"), (7, "c"), (0, "d")] {
+        pay_in(&firm, firm.account.sub_account(sub), reference).await;
+    }
+    let (_firm, mut all) = (firm.started().await, Vec::new());
+    while all.len() < 5 {
+        let next = tokio::time::timeout(std::time::Duration::from_secs(120), posts.recv());
+        all.extend(next.await.expect("the batch shrinks"));
+    }
+    assert_eq!(names(&all), ["received", "a", "b", "c", "d"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposit_is_income_only_once_its_round_is_proven_saved() {
+    let ((mut firm, liar), null) = (super::lies::firm_with_liar().await, Value::Null);
+    firm.config["members"].as_array_mut().unwrap().pop();
+    firm.config["accounts"]["desk"] =
+        json!({ "key": firm.net.folder(member(1)).join("funds.key") });
+    let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    let before = firm.until(Method::GET, "/v1/incoming", &null, |it| it["caught_up"] == true).await;
+    liar.tell(Lie::HasNoHolds);
+    firm.net.deposit(&[(member(1), 555)]).await.unwrap();
+    let path = format!("/v1/incoming?from={}", text(&before["next"]));
+    let page = firm.call(Method::GET, &path, &null).await;
+    // A certificate that is far enough ahead is a proof too.
+    let proven = super::lies::newest(&firm).await - headwater_format::limits::MAX_OPEN_ROUNDS;
+    assert!(page["payments"][0]["snapshot"].as_u64() <= Some(proven), "{page}");
+    liar.tell(Lie::None);
+    firm.until(Method::GET, &path, &null, |it| it["payments"][0]["amount"] == "555").await;
+}
+
+#[tokio::test]
+async fn a_restored_backup_calls_no_paid_id_pending() {
+    let ((mut firm, liar), null) = (super::lies::firm_with_liar().await, Value::Null);
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    firm.pay("first", 1).await;
+    liar.tell(Lie::DropsTransfers);
+    assert_eq!(firm.submit("rent", 7).await["status"], "pending");
+    let copy = |home: &std::path::Path| {
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.args(["-a", "journal", "backup"]).current_dir(home).status().unwrap().success());
+    };
+    firm.crash_and(copy).await;
+    liar.tell(Lie::None);
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+    let mut config = firm.config.clone();
+    config["members"][0]["url"] = json!(super::firm::dead_url().await);
+    firm.process.kill();
+    std::fs::remove_dir_all(firm.home.join("journal")).unwrap();
+    std::fs::rename(firm.home.join("backup"), firm.home.join("journal")).unwrap();
+    firm.restart_with(&config).await;
+    assert_eq!(
+        firm.call(Method::GET, "/v1/payments/rent", &null).await["error"]["code"],
+        "not_ready"
+    );
 }

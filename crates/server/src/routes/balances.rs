@@ -13,6 +13,7 @@ use headwater_api::{
 use headwater_format::PublicKey;
 use headwater_format::limits::MAX_NAMED_OFFERS;
 use headwater_head::{ReadValue, Reply, Request};
+use headwater_http::Seal;
 use headwater_store::Party;
 use tokio::time::timeout;
 
@@ -21,7 +22,6 @@ use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::assets::InAsset;
 use crate::extract::{self, Path, Query};
-use crate::limited::cursors::Seal;
 use crate::problem::{Problem, Result};
 
 const LEDGER_PATIENCE: Duration = Duration::from_secs(3);

@@ -184,6 +184,11 @@ impl Incoming {
         }
     }
 
+    /// The narrowest reader that gets it: whether that has asked for other assets, and for offers.
+    pub fn sort(&self) -> (bool, bool) {
+        (self.unit.is_some(), self.trade.offer.is_some())
+    }
+
     /// The `type` of its post.
     pub fn event(&self) -> &'static str {
         match self.kind {

@@ -97,6 +97,14 @@ impl Places {
         places.filter(|(at, last)| at.snapshot <= *last).map(|it| it.0).min().unwrap_or(self.start)
     }
 
+    pub fn start(&self) -> Cursor {
+        self.start
+    }
+
+    pub fn all_mut(&mut self) -> Vec<&mut Cursor> {
+        self.by_tag.values_mut().map(|place| &mut place.at).chain([&mut self.start]).collect()
+    }
+
     pub fn furthest(&self) -> Cursor {
         self.by_tag.values().map(|it| it.at).fold(self.start, Cursor::max)
     }

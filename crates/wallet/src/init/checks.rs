@@ -32,7 +32,7 @@ impl Setup {
                 format!("If you cannot, credit that from a statement, and add --credited {name}");
             for part in [Part::Own, Part::SubAccounts] {
                 let place_of =
-                    |address: &_| posted.iter().filter_map(|it| it.place((*address, part))).max();
+                    |address: &_| posted.iter().filter_map(|it| it.least((*address, part), webhook.lens)).max();
                 let is_wanted =
                     self.remotes.webhook.as_ref().is_some_and(|it| it.parts().contains(&part));
                 // No place can be past a settlement on another ledger, so there only the file counts.

@@ -76,6 +76,11 @@ impl Log {
         Ok(())
     }
 
+    #[cfg(test)]
+    pub fn file(&mut self) -> &mut File {
+        &mut self.file
+    }
+
     pub fn is_full(&self) -> bool {
         self.room == 0
     }

@@ -2,9 +2,10 @@
 //!
 //! A store can drop its newest writes and still add up. So a file beside it names the cache's
 //! content. Neither is synced for each answer, so the seal holds only until the machine restarts.
+//! It also names its own file, as a backup or a new journal lacks what was told since.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -15,28 +16,31 @@ const FILE: &str = "seal";
 
 pub struct Seal {
     file: File,
-    boot: Vec<u8>,
+    origin: String,
     sum: Option<u128>,
 }
 
 impl Seal {
-    /// `sum` is None for a cache that is known to have lost something. A journal with no seal has
-    /// never run under this release.
+    /// `sum` is None for a cache that is known to have lost something.
     pub fn open(folder: &Path, sum: Option<u128>) -> Result<Self> {
-        let (path, boot) = (folder.join(FILE), boot_id().unwrap_or_default().into_bytes());
+        let path = folder.join(FILE);
         let read = fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
-        let (is_intact, found) = match Found::of(read)? {
-            Found::Is(bytes) => (bytes == stamp(&boot, sum).0, Some(bytes)),
-            Found::Missing => (true, None),
-            Found::Damaged(_) => (false, None),
+        let found = match Found::of(read)? {
+            Found::Is(bytes) => Some(bytes),
+            Found::Missing | Found::Damaged(_) => None,
         };
         // The seal of another boot is just a hash, which is almost never text.
         let is_seal =
             |bytes: Vec<u8>| bytes.len() == size_of::<Hash>() && str::from_utf8(&bytes).is_err();
-        make_way(&path, || found.is_some_and(is_seal))?;
+        make_way(&path, || found.clone().is_some_and(is_seal))?;
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        let seal = Self { file, boot, sum: sum.filter(|_| is_intact) };
+        let about = file.metadata()?;
+        // A new file often gets the inode of one that has just been removed.
+        let origin =
+            format!("{:?}", (boot_id().unwrap_or_default(), about.ino(), about.created().ok()));
+        let is_intact = found.is_some_and(|bytes| bytes == stamp(&origin, sum).0);
+        let seal = Self { file, origin, sum: sum.filter(|_| is_intact) };
         seal.write()?;
         Ok(seal)
     }
@@ -50,10 +54,10 @@ impl Seal {
     }
 
     fn write(&self) -> Result<()> {
-        Ok(self.file.write_all_at(&stamp(&self.boot, self.sum).0, 0)?)
+        Ok(self.file.write_all_at(&stamp(&self.origin, self.sum).0, 0)?)
     }
 }
 
-fn stamp(boot: &[u8], sum: Option<u128>) -> Hash {
-    hash_of("wallet seal", &(boot, sum))
+fn stamp(origin: &str, sum: Option<u128>) -> Hash {
+    hash_of("wallet seal", &(origin, sum))
 }

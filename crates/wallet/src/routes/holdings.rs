@@ -7,12 +7,14 @@ use futures_util::future::try_join_all;
 use headwater_client::api::{ErrorCode, OffersQuery, OpenOffer};
 use headwater_client::service::{Balances, Offer, Offers};
 use headwater_format::{Address, Asset, Offered, Unit};
+use headwater_http::Seal;
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use serde::Deserialize;
 
 use super::{Caller, Routes, ServiceState, Shared};
-use crate::incoming::{Part, READS};
+use crate::incoming::Part;
+use crate::turns::Taker;
 use crate::verifier::address_of;
 use crate::{Node, cursors};
 
@@ -44,7 +46,7 @@ async fn balances(
     let (_, address) = service.address(&grant, query.account.as_deref(), query.sub)?;
     service.require_open(address)?;
     let read = async |unit: Unit| {
-        let _turn = READS.acquire().await;
+        let _turn = service.reads.take(Taker::from(&*grant)).await;
         service.balance(address, unit.asset).await.map(|it| unit.sum(it))
     };
     let balances = try_join_all(service.units().await?.into_iter().map(read)).await;
@@ -58,8 +60,15 @@ async fn offers(
 ) -> Result<Json<Offers>> {
     let (name, part) = service.part(&grant, query.account.as_deref(), query.sub.as_deref())?;
     let address = address_of(part.of(service.accounts[name].address));
+    let sealing = service.sealing(&grant, name);
+    let seal = sealing.hides().then_some(Seal { key: &sealing.key, address });
+    let open = |text: String| {
+        let cursor = text.parse::<u128>().ok();
+        let cursor = seal.as_ref().map_or(cursor, |seal| Some(seal.open(cursor?)?.into()));
+        cursor.ok_or_else(cursors::unreadable)
+    };
     let page = &OffersQuery {
-        after: query.from.map(|it| it.parse()).transpose().map_err(|_| cursors::unreadable())?,
+        after: query.from.map(open).transpose()?,
         limit: Some(extract::limit(query.limit)?),
         sub_accounts: part == Part::All,
         entries: None,
@@ -67,7 +76,7 @@ async fn offers(
     if service.core.members.verifier.settled().is_some() {
         return Ok(Json(Offers { offers: Vec::new(), next: None }));
     }
-    let _turn = READS.acquire().await;
+    let _turn = service.reads.take(Taker::from(&*grant)).await;
     let ask = |it: Node| async move { Ok(it.client.offers(&address, page.clone()).await?) };
     let found = service.core.members.ask(ask).await.map_err(unanswered)?;
     let mut offers = Vec::from_iter(found.offers.iter().map(OpenOffer::offered));
@@ -76,7 +85,8 @@ async fn offers(
         offers.extend(formers.map_err(unanswered)?);
     }
     let offers = offers.into_iter().map(|it| Offer::new(it, &service.manifest()));
-    Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| it.to_string()) }))
+    let close = |next: u128| seal.as_ref().map_or(next, |seal| seal.close(next as u64));
+    Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| close(it).to_string()) }))
 }
 
 impl ServiceState {

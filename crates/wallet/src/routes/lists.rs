@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_book::{Kind, Order, Refusal};
 use headwater_client::api::{ApiError, ErrorCode, FROM_NOW};
-use headwater_format::{Address, HeadId};
+use headwater_format::Address;
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_store::{Cursor, Lens};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 
 use super::{Caller, Routes, Shared, unreadable};
+use crate::cursors::Asked;
 use crate::ended::Reader;
 use crate::explain_refusal;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
@@ -91,7 +92,12 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
             .collect::<std::result::Result<_, _>>()?;
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
-    let mut reader = Reader::read(query.from.as_deref().unwrap_or("0"), head)?;
+    let asked = Asked { lens, sub_accounts: false };
+    let (from, has_had_all) = asked.take_off(query.from.as_deref().unwrap_or("0"))?;
+    let mut reader = Reader::read(from, head)?;
+    if !has_had_all {
+        return Err(Asked::read_again(reader.start).into());
+    }
     let is_read = service.read_book(READ_PATIENCE).await?;
     let first = reader.place;
     let look = service.inspect(move |it| (it.list(first, limit), it.list_sources(first)));
@@ -107,7 +113,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         .filter(|it| it.2.order.as_ref().is_none_or(|it| shows(lens, it)))
         .map(|(_, id, it)| PaymentJson::new(id, &it, verifier))
         .collect::<std::result::Result<_, _>>()?;
-    let next = Some(reader.write(head));
+    let next = Some(format!("{}{asked}", reader.write(head)));
     Ok(Json(List { payments, next, caught_up }))
 }
 
@@ -125,13 +131,15 @@ async fn list_incoming(
     let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers).await?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
+    let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
+    let feed = feed.for_caller(grant.as_ref().into(), service.sealing(&grant, name));
     let mut places = match query.from.as_deref() {
         None => Places::new(Cursor::default(), []),
         Some(FROM_NOW) => {
             let now = members.newest_saved().await.map_err(no_feed)?;
             Places::new(Cursor::start_of(now + 1), [])
         }
-        Some(cursor) => Places::read(cursor, members.head)?,
+        Some(cursor) => feed.places_in(cursor)?,
     };
     // A customer's own reading credits nobody.
     let is_firms = grant.accounts().is_none_or(|all| all.iter().any(|it| !it.is_sub_account()));
@@ -140,15 +148,14 @@ async fn list_incoming(
     if let Some(reader) = &reader {
         service.readers.note(reader, false).await.map_err(no_feed)?;
     }
-    let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,
-        Err(error) => return Err(offer_what_is_kept(error, places, &feed, members.head)),
+        Err(error) => return Err(offer_what_is_kept(error, places, &feed)),
     };
     if page.payments.iter().any(|it| places.may_have_had(&it.address, it.at)) {
         places.accept_strangers();
-        let again = places.write(&feed.sources, members.head);
+        let again = feed.cursor(&places);
         let message = format!(
             "that cursor went past payments to a former address that was not in the feed then: to get \
              them, go on with from={again}, and credit each `entry` only once"
@@ -163,7 +170,7 @@ async fn list_incoming(
         service.readers.note(reader, true).await.map_err(no_feed)?;
     }
     places.advance(&feed.sources, page.next);
-    let next = places.write(&feed.sources, members.head);
+    let next = feed.cursor(&places);
     let caught_up = page.caught_up;
     let account = service.accounts[name].address;
     let unlisted = service.inspect(move |it| it.unlisted_formers(account)).await?;
@@ -172,18 +179,13 @@ async fn list_incoming(
 }
 
 /// A reader that only lacks old payments to one address would get others twice from `history_from`.
-fn offer_what_is_kept(
-    error: anyhow::Error,
-    mut places: Places,
-    feed: &Feed,
-    head: HeadId,
-) -> Problem {
+fn offer_what_is_kept(error: anyhow::Error, mut places: Places, feed: &Feed) -> Problem {
     let kept = first_kept(&error).filter(|it| *it <= places.furthest());
     let Some((kept, mut gone)) = kept.zip(api_error(&error).cloned()) else {
         return no_feed(error);
     };
     places.advance(&feed.sources, kept);
-    let again = places.write(&feed.sources, head);
+    let again = feed.cursor(&places);
     gone.message = format!(
         "an address that this cursor has not kept up with may have been paid before snapshot {}, and \
          that history is gone: go on with from={again}, without those",

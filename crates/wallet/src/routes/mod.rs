@@ -6,6 +6,7 @@ mod lists;
 mod metrics;
 mod order_body;
 mod orders;
+pub mod room;
 mod statement;
 mod status;
 mod sub_accounts;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::middleware::map_request_with_state;
+use axum::middleware::{from_fn_with_state, map_request_with_state};
 use axum::{Extension, Router};
 use headwater_client::api::{ApiError, ErrorCode, HEAD_HEADER};
 use headwater_format::Address;
@@ -27,6 +28,7 @@ use tokio::time::timeout;
 
 use crate::core::Wallet;
 use crate::incoming::Part;
+use crate::sealed::Sealing;
 use crate::state::ServiceState;
 
 type Shared = State<Arc<ServiceState>>;
@@ -41,8 +43,10 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let reads = orders::reads().merge(lists::incoming_routes()).merge(holdings::routes());
     let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
     let orders = orders::routes().merge(sub_accounts::routes());
-    let unrevoked = map_request_with_state(service.clone(), tokens::refuse_replaced);
-    let [orders, reads] = [orders, reads].map(|it| it.route_layer(unrevoked.clone()));
+    let unrevoked = from_fn_with_state(service.clone(), tokens::refuse_replaced);
+    let with_room = from_fn_with_state(service.clone(), room::hold_body);
+    let [orders, reads] =
+        [orders, reads].map(|it| it.route_layer(unrevoked.clone()).route_layer(with_room.clone()));
     let [whole, orders, reads, partners] =
         [whole, orders, reads, sub_accounts::changes()].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()
@@ -110,6 +114,14 @@ impl ServiceState {
             name,
             if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own },
         ))
+    }
+
+    fn sealing(&self, grant: &Grant, name: &str) -> Sealing {
+        let first_seen = self.core.members.verifier.first_seen().unwrap_or(u64::MAX);
+        Sealing {
+            plain_through: grant.accounts().map(|_| first_seen),
+            ..self.accounts[name].sealing
+        }
     }
 
     fn require_open(&self, address: Address) -> Result<()> {

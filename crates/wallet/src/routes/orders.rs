@@ -8,19 +8,21 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use headwater_book::{Action, Kind, Order, Refusal, Reply, Request};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
-use headwater_http::Scope;
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
-use serde::{Deserialize, Serialize};
+use headwater_http::{Connection, Scope};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::order_body::{OrderBody, PATHS};
-use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
+use super::{Caller, Routes, ServiceState, Shared, stopping, unreadable};
 use crate::core::{Ticket, Wallet};
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
+pub const BATCHES: &str = "/v1/batches";
 const MAX_BATCH: usize = 10_000;
 /// Holds that many orders with the longest fields.
 pub const MAX_BATCH_BYTES: usize = 8 << 20;
@@ -40,9 +42,40 @@ struct IdQuery {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct BatchBody {
+    #[serde(deserialize_with = "up_to_a_batch")]
     payments: Vec<OrderBody>,
     #[serde(default)]
     whole: bool,
+}
+
+/// It stops at the first that is too many, as an order takes far more memory than its text.
+fn up_to_a_batch<'de, D: Deserializer<'de>>(
+    json: D,
+) -> std::result::Result<Vec<OrderBody>, D::Error> {
+    struct Orders;
+    impl<'de> Visitor<'de> for Orders {
+        type Value = Vec<OrderBody>;
+
+        fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+            out.write_str("a list of orders")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(
+            self,
+            mut items: A,
+        ) -> std::result::Result<Self::Value, A::Error> {
+            let mut orders = Vec::new();
+            while let Some(order) = items.next_element()? {
+                if orders.len() == MAX_BATCH {
+                    let why = format!("a batch has at most {MAX_BATCH} payments: split it");
+                    return Err(serde::de::Error::custom(why));
+                }
+                orders.push(order);
+            }
+            Ok(orders)
+        }
+    }
+    json.deserialize_seq(Orders)
 }
 
 #[derive(Serialize)]
@@ -74,7 +107,7 @@ pub fn routes() -> Routes {
     PATHS
         .into_iter()
         .fold(Routes::new(), |routes, (kind, path)| routes.route(path, order(kind)))
-        .route("/v1/batches", post(batch))
+        .route(BATCHES, post(batch))
         .route("/v1/payments/{id}/cancel", post(cancel))
 }
 
@@ -113,10 +146,9 @@ async fn batch(
     request: axum::extract::Request,
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
+    let connection = Connection::of(request.extensions()).clone();
     let BatchBody { mut payments, whole } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
-    if payments.len() > MAX_BATCH {
-        return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
-    }
+    let _room = service.room_for(&connection, payments.len())?;
     service.prepare(&grant, &mut payments).await?;
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
@@ -271,6 +303,14 @@ impl ServiceState {
     /// Tells a token that is limited to some accounts nothing of the others' orders.
     fn show(&self, grant: &Grant, request: &Request, reply: Reply) -> Result<PaymentJson> {
         let id = &request.id;
+        let is_anothers = match &reply {
+            Ok(report) => report.order.as_ref().is_none_or(|order| !grant.covers(&order.from)),
+            Err(Refusal::Conflict(first)) => !grant.covers(&first.from),
+            Err(_) => false,
+        };
+        // Or it could test which ids the firm has used.
+        let reply =
+            if is_anothers && !grant.may_create(id) { Err(Refusal::NotFound) } else { reply };
         if let (Err(Refusal::NotFound), Some(order)) = (&reply, request.action.order()) {
             self.require_open(order.from)?;
         }
@@ -286,13 +326,10 @@ impl ServiceState {
                 "a token that is limited to some accounts creates only ids that start with its \
                  `id_prefix`: ask the wallet's operator for yours",
             ),
+            Refusal::NotFound if !grant.may_create(id) => Problem::beyond_accounts(),
             refusal => explain_refusal(id, &refusal).into(),
         })?;
-        match &report.order {
-            Some(order) => grant.require_account(&order.from)?,
-            None if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
-            None => {}
-        }
+        report.order.iter().try_for_each(|order| grant.require_account(&order.from))?;
         Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier)?)
     }
 
@@ -316,7 +353,12 @@ impl ServiceState {
         loop {
             let is_last = Instant::now() >= deadline;
             let batch = open.iter().map(|index| allowed(&requests[*index])).collect();
+            let turn = match grant.accounts() {
+                Some(_) => Some(self.requests.take(grant.into()).await),
+                None => None,
+            };
             let tickets = self.core.request(batch).await.ok_or_else(stopping)?;
+            drop(turn);
             for (&index, Ticket { reply, decided }) in open.iter().zip(tickets) {
                 replies[index] = requests[index].action.checked(reply);
                 if let Some(decided) = decided.filter(|_| !is_last)

@@ -16,9 +16,8 @@ use super::lists::no_feed;
 use super::{Caller, Routes, ServiceState, Shared, unreadable};
 use crate::core::Wallet;
 use crate::cursors::{self, read_incoming, tag, write_incoming};
-use crate::incoming::READS;
 use crate::verifier::Depth;
-use crate::{Node, Time};
+use crate::{Node, Time, sealed};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -83,15 +82,17 @@ async fn statement(
     let (limit, members) = (extract::limit(query.limit)?, &service.core.members);
     let (unit, text) =
         (service.unit(query.asset.as_deref()).await?, query.from.as_deref().unwrap_or("1"));
+    let (sealing, plain) = (service.sealing(&grant, name), sealed::split(text).0);
     let mark = format!("-{:x}.{}-", tag(&address), unit.asset.0);
-    let (from, balance) = text.split_once(&mark).unwrap_or((text, ""));
-    let (from, is_marked) = (read_incoming(from, members.head)?, cursors::is_marked(from));
+    let (from, balance) = plain.split_once(&mark).unwrap_or((plain, ""));
+    let (mut from, is_marked) = (read_incoming(from, members.head)?, cursors::is_marked(from));
+    sealing.open(text, vec![&mut from])?;
     let mut balance = match balance {
         "" => (from <= Cursor::start_of(1)).then_some(0),
         text => Some(text.parse::<u64>().map_err(|_| cursors::unreadable())?.into()),
     };
 
-    let _turn = READS.acquire().await;
+    let _turn = service.reads.take(grant.as_ref().into()).await;
     let depth = Depth { since: service.accounts[name].since, can_check: false, follows: false };
     let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
     // A line depends on all of its transfer's movements, and `from` may be among them.
@@ -121,14 +122,15 @@ async fn statement(
         line.balance = balance;
     }
     service.name_payments(&mut lines).await?;
-    let next = left_out.unwrap_or(from.max(end));
+    let mut next = left_out.unwrap_or(from.max(end));
+    let hidden = Vec::from_iter(sealing.hides().then(|| std::mem::take(&mut next.position)));
     let carried = balance.map(|it| it.to_string()).unwrap_or_default();
     let next = format!("{}{mark}{carried}", write_incoming(next, members.head));
     Ok(Json(Page {
         unit: unit.unless_coin(),
         lines,
         balance,
-        next,
+        next: sealing.close(next, &hidden),
         caught_up: left_out.is_none() && feed.end.is_some(),
     }))
 }

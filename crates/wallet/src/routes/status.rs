@@ -50,6 +50,8 @@ pub struct Status {
     pub history_gone_until: Option<Time>,
     pub unread_adoptions: Vec<TransferId>,
     pub journal_damage: Vec<String>,
+    pub webhook_errors: BTreeMap<String, String>,
+    pub webhook_places: BTreeMap<String, String>,
     pub accounts: BTreeMap<String, Account>,
 }
 
@@ -221,6 +223,8 @@ impl ServiceState {
             merges,
             history_gone_until: gone_until_ms.map(Time),
             unread_adoptions,
+            webhook_errors: self.delivered.troubles.lock().clone(),
+            webhook_places: self.delivered.places(),
             journal_damage: self.damage.iter().cloned().chain(corrections).collect(),
             accounts: self.accounts.keys().cloned().zip(accounts).collect(),
         })

@@ -158,6 +158,7 @@ async fn list(
     let mut numbers = service.sub_accounts.numbers(account, query.from.unwrap_or(0), limit + 1);
     let next = numbers.drain(limit.min(numbers.len())..).next();
     let addresses = numbers.into_iter().map(|it| account.sub_account(it)).collect();
+    let _turn = service.reads.take(grant.as_ref().into()).await;
     Ok(Json(json!({ "sub_accounts": service.with_balances(name, addresses).await?, "next": next })))
 }
 
@@ -169,6 +170,7 @@ async fn one(
 ) -> Result<Json<Shown>> {
     let (name, address) = service.address(&grant, query.account.as_deref(), Some(sub))?;
     service.require_open(address)?;
+    let _turn = service.reads.take(grant.as_ref().into()).await;
     Ok(Json(service.with_balances(name, vec![address]).await?.remove(0)))
 }
 

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
 use headwater_book::{Action, Refusal};
 use headwater_client::api::ErrorCode;
 use headwater_format::Address;
 use headwater_http::access::Grant;
-use headwater_http::extract::Body;
 use headwater_http::problem::{Problem, Result};
 use headwater_http::{Scope, TokenId};
 use tokio::time::Instant;
 
-use super::orders::MAX_BATCH_BYTES;
 use super::sub_accounts::change;
 use super::{Caller, ServiceState, Shared, unreadable};
 use crate::explain_refusal;
@@ -27,17 +27,28 @@ pub async fn refuse_replaced(
     State(service): Shared,
     Extension(grant): Caller,
     request: Request,
-) -> Result<Request> {
-    let Some(made) = service.sub_accounts.origin(&grant) else { return Ok(request) };
-    // The body comes first, as another wallet may take the token away while that is held back.
-    let (parts, body) = request.into_parts();
-    let Body(body) = Body::up_to(MAX_BATCH_BYTES, Request::from_parts(parts.clone(), body)).await?;
+    next: Next,
+) -> Result<Response> {
+    let Some(made) = service.sub_accounts.origin(&grant) else {
+        return Ok(next.run(request).await);
+    };
+    require_newest(&service, made).await?;
+    let is_read = request.method().is_safe();
+    let response = next.run(request).await;
+    // Another wallet may have taken the token away while the request waited.
+    if is_read && response.status().is_success() {
+        require_newest(&service, made).await?;
+    }
+    Ok(response)
+}
+
+async fn require_newest(service: &ServiceState, made: TokenChange) -> Result<()> {
     let is_newest = match service.read_book(PATIENCE).await? {
         true => service.inspect(move |it| made.is_newest(it)).await?.map_err(unreadable)?,
         false => Err(Refusal::CatchingUp),
     };
     let why = match is_newest {
-        Ok(true) => return Ok(Request::from_parts(parts, body.into())),
+        Ok(true) => return Ok(()),
         Ok(false) => "this token has been taken away",
         Err(Refusal::Settled) => "this token has ended, as its head has settled: ask for a new one",
         Err(Refusal::HistoryGone { .. }) => {
@@ -59,6 +70,11 @@ pub async fn replace(
     address: Address,
     token: Option<(TokenId, Scope)>,
 ) -> Result<()> {
+    if !grant.has_no_limits() {
+        let why = "a customer's token would outlast and outrun this one: use a token with no \
+                   `accounts`, and no lowered rate";
+        return Err(Problem::new(ErrorCode::Forbidden, why));
+    }
     change(service, move |all| all.drop_token(address)).await?;
     let new = TokenChange::now(address);
     let request = headwater_book::Request {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use headwater_book::{IdHash, Links, Note, Proven, SavedLink};
 use headwater_client::Client;
 use headwater_client::api::LinksQuery;
@@ -45,6 +45,7 @@ impl Verifier {
         if is_confirmed {
             self.saved.fetch_max(snapshot, Relaxed);
         }
+        self.first_seen.get_or_init(|| snapshot);
         let record = record.unwrap_or(Account::initial(&account));
         let time_ms =
             receipt.snapshot.header().time_ms().ok_or_else(|| lie("its proof has no time"))?;
@@ -63,8 +64,13 @@ impl Verifier {
         book: Address,
         (after, snapshot): (TransferId, u64),
     ) -> Result<Links> {
+        let proven = self.proven_saved();
         let end = self.record_to_sign_on(client, book).await;
         match &end {
+            // An old record could hide that a token has been taken away.
+            Ok(end) if end.snapshot < proven => {
+                bail!("it is behind snapshot {proven}, which is saved")
+            }
             Ok(end) if end.record.last == after => {
                 return Ok(Links { end: Some(*end), ..Links::default() });
             }

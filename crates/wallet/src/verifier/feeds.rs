@@ -11,9 +11,9 @@ use futures_util::{StreamExt, stream};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
 use headwater_format::{Address, Asset};
-use headwater_store::{Cursor, Lens, Movement, Party};
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::recent::Round;
 use super::{NEAR_ROUNDS, Verifier, lie, stretches};
@@ -76,13 +76,43 @@ impl Verifier {
             self.every_round(client, party, start).await?
         };
         feed.movements.retain_mut(|it| it.cursor >= from && lens.show(it));
-        self.require_all_saved(client, &feed.movements).await?;
+        self.keep_saved(client, address_of(party), &mut feed, start).await?;
         feed.end = feed.end.filter(|end| Some(*end) >= self.settled());
         ensure!(
             feed.end.is_none_or(|end| end >= proven),
             "it calls an old snapshot the newest, as snapshot {proven} is saved"
         );
         Ok(feed)
+    }
+
+    /// Ends the page before the first round that is not proven saved.
+    async fn keep_saved(
+        &self,
+        client: &Client,
+        address: Address,
+        feed: &mut Feed,
+        start: u64,
+    ) -> Result<()> {
+        // A transfer has its receipt in a stall too, and a deposit has none.
+        let is_transfer = |it: &&Movement| !matches!(it.kind, MovementKind::Deposit { .. });
+        if let Some(last) = feed.movements.iter().rfind(is_transfer) {
+            self.require_saved(client, last.cursor.snapshot, last.id).await?;
+        }
+        let is_stalled = feed.end.is_none();
+        let patience = if is_stalled { BARRIER_TIMEOUT } else { Duration::MAX };
+        let proving = self.require_saved_through(client, feed.through, address);
+        if feed.through >= start
+            && let Ok(Err(error)) = timeout(patience, proving).await
+            && (error.is::<super::Lie>() || (!is_stalled && self.proven_saved() < start))
+        {
+            return Err(error);
+        }
+        let last = self.proven_saved().max(start - 1);
+        if feed.through > last {
+            feed.movements.retain(|it| it.cursor.snapshot <= last);
+            (feed.through, feed.end) = (last, None);
+        }
+        Ok(())
     }
 
     fn takes_over(&self, limit: Duration, rounds: u64) -> bool {

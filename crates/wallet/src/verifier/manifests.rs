@@ -89,10 +89,10 @@ impl Verifier {
     }
 
     /// It differs whenever [`Self::learnt`] has changed.
-    pub(crate) fn progress(&self) -> [u64; 3] {
+    pub(crate) fn progress(&self) -> [u64; 4] {
         let known = self.known();
         let [proven, in_force] = [known.proven(), known.in_force()].map(|it| it.edition().into());
-        [proven, in_force, self.links_from.load(Relaxed)]
+        [proven, in_force, self.links_from.load(Relaxed), self.first_seen().unwrap_or(u64::MAX)]
     }
 
     pub(crate) fn learnt(&self) -> Learnt {
@@ -101,17 +101,22 @@ impl Verifier {
             editions: known.proven().editions().map(Manifest::alone).collect(),
             in_force: known.in_force().edition(),
             links_from: self.first_with_links(),
+            first_seen: self.first_seen(),
             earlier_units: self.earlier_units.lock().clone(),
         }
     }
 
-    pub(crate) fn recall(&self, Learnt { editions, in_force, links_from, earlier_units }: Learnt) {
+    pub(crate) fn recall(
+        &self,
+        Learnt { editions, in_force, links_from, first_seen, earlier_units }: Learnt,
+    ) {
         self.note_earlier_units(earlier_units);
         let Some(manifest) = Manifest::of_editions(editions) else { return };
         if manifest.head_id() != self.head {
             return self.note_earlier_units(manifest.units());
         }
         self.learn(|known| known.prove(&manifest, in_force));
+        first_seen.into_iter().for_each(|snapshot| _ = self.first_seen.set(snapshot));
         self.links_from.fetch_min(links_from.unwrap_or(u64::MAX), Relaxed);
     }
 

@@ -10,20 +10,26 @@ use headwater_client::api::HeadMark;
 use headwater_files::{Found, Readers, make_way, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
-use headwater_store::Cursor;
+use headwater_store::{Cursor, Lens};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{INTERVAL, LONGEST_PAUSE};
 use crate::cursors::read_through;
-use crate::incoming::Part;
+use crate::incoming::{Incoming, Part};
 
 const FILE: &str = "webhook.json";
 const SUB_ACCOUNTS: &str = "/sub-accounts";
 
 /// An address's own payments, or its sub-accounts'.
 type Stream = (Address, Part);
+
+/// See [`Incoming::sort`]. Each has a place of its own, so one that is asked for later begins at
+/// its first item. A journal of 0.8.0 has only the coin's, which stands for all that it is first used with.
+type Sort = (bool, bool);
+const COIN: Sort = (false, false);
+const SORTS: [Sort; 4] = [(true, true), (true, false), (false, true), COIN];
 
 /// By address, as an account's name can pass to another.
 type Cursors = BTreeMap<String, String>;
@@ -33,6 +39,8 @@ pub struct Delivered {
     cursors: Mutex<Cursors>,
     pub posted: AtomicU64,
     pub failures: AtomicU64,
+    /// By account's name: why its posts do not go on.
+    pub troubles: parking_lot::Mutex<BTreeMap<String, String>>,
 }
 
 impl Delivered {
@@ -49,7 +57,7 @@ impl Delivered {
                 Cursors::new()
             }
         };
-        Ok(Self { path, cursors: cursors.into(), posted: 0.into(), failures: 0.into() })
+        Ok(Self { path, cursors: cursors.into(), posted: 0.into(), failures: 0.into(), troubles: <_>::default() })
     }
 
     /// Release 0.5.0 kept cursors by name, and not which address had the name. So the addresses that
@@ -61,7 +69,9 @@ impl Delivered {
     ) -> Result<()> {
         let mut cursors = self.all();
         let by_name: Cursors = cursors
-            .extract_if(.., |key, _| key.trim_end_matches(SUB_ACCOUNTS).parse::<Address>().is_err())
+            .extract_if(.., |key, _| {
+                key.split('/').next().is_none_or(|it| it.parse::<Address>().is_err())
+            })
             .collect();
         let Some(through) = by_name.values().map(|it| read_through(it).unwrap_or(0)).min() else {
             return Ok(());
@@ -82,20 +92,61 @@ impl Delivered {
         self.all().insert(key(stream), cursor);
     }
 
-    /// Where its posts go on.
-    pub fn place(&self, stream: Stream) -> Option<Cursor> {
+    /// Where its posts of the coin go on.
+    #[cfg(test)]
+    fn place(&self, stream: Stream) -> Option<Cursor> {
+        self.place_of(stream, COIN)
+    }
+
+    fn place_of(&self, stream: Stream, sort: Sort) -> Option<Cursor> {
+        let all = self.all();
+        let text = all.get(&key_of(stream, sort)).or_else(|| all.get(&key(stream)))?;
         // Release 0.6.0 kept what its node gave it.
-        HeadMark::take_off_cursor(&self.get(stream)?).1.parse().ok()
+        HeadMark::take_off_cursor(text).1.parse().ok()
+    }
+
+    /// All that the lens shows is posted up to here.
+    pub fn least(&self, stream: Stream, lens: Lens) -> Option<Cursor> {
+        let shown = SORTS.into_iter().filter(|sort| shows(lens, *sort));
+        shown.map(|sort| self.place_of(stream, sort)).min().flatten()
+    }
+
+    pub(super) fn has(&self, item: &Incoming) -> bool {
+        let part = if item.address.is_sub_account() { Part::SubAccounts } else { Part::Own };
+        Some(item.at) < self.place_of((item.address.account(), part), item.sort())
     }
 
     /// No address goes past its last snapshot in the feed.
-    pub(super) fn advance(&self, sources: &[(Address, u64)], part: Part, to: Cursor) {
+    pub(super) fn advance(
+        &self,
+        sources: &[(Address, u64)],
+        parts: &[Part],
+        lens: Lens,
+        to: Cursor,
+    ) {
         for &(address, last) in sources {
             let to = to.min(Cursor::start_of(last.saturating_add(1)));
-            if self.place((address, part)).unwrap_or_default() < to {
-                self.set((address, part), to.to_string());
+            for stream in parts.iter().map(|part| (address, *part)) {
+                for sort in SORTS {
+                    let key = key_of(stream, sort);
+                    if shows(lens, sort) {
+                        let to = to.max(self.place_of(stream, sort).unwrap_or_default());
+                        self.all().insert(key, to.to_string());
+                    } else {
+                        self.all().entry(key).or_insert_with(|| Cursor::default().to_string());
+                    }
+                }
             }
         }
+    }
+
+    /// For the partner, which gives them to [`Self::follow`].
+    pub fn places(&self) -> Cursors {
+        self.all().clone()
+    }
+
+    pub fn follow(&self, places: &Cursors) {
+        self.all().extend(places.clone());
     }
 
     fn all(&self) -> MutexGuard<'_, Cursors> {
@@ -117,6 +168,14 @@ impl Delivered {
 
 fn key((address, part): Stream) -> String {
     format!("{address}{}", if part == Part::SubAccounts { SUB_ACCOUNTS } else { "" })
+}
+
+fn key_of(stream: Stream, (assets, offers): Sort) -> String {
+    key(stream) + if assets { "/assets" } else { "" } + if offers { "/offers" } else { "" }
+}
+
+fn shows(lens: Lens, (assets, offers): Sort) -> bool {
+    (!assets || lens.asset.is_none()) && (!offers || lens.offers)
 }
 
 fn read(path: &Path) -> Result<Cursors> {

@@ -1,6 +1,6 @@
-//! Seals the cursors of a limited token's lists of entries.
+//! Seals a limited token's cursors.
 //!
-//! A plain cursor counts all entries that the head has made. A sealed one is a tag of that count,
+//! A plain cursor counts other people's entries or transfers too. A sealed one is a tag of that count,
 //! and the count under a pad drawn from the tag. So it can be neither read nor guessed at.
 
 use headwater_format::{Address, hash_of};
