@@ -72,6 +72,10 @@ impl Flights {
         self.open.is_empty()
     }
 
+    pub fn has_probe(&self) -> bool {
+        self.open.iter().any(|flight| matches!(flight.purpose, Purpose::Probes))
+    }
+
     pub fn room(&self) -> usize {
         self.window.saturating_sub(self.open.len())
     }

@@ -44,6 +44,19 @@ pub(crate) struct Memory {
     pub unread_head: Option<HeadId>,
     /// When the head before settled, or 0. An id that was created before then may have failed there.
     pub earlier_settled_ms: u64,
+    /// At most one: the book's last link when the wallet last had all history.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub whole_through: Vec<Spot>,
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub gaps: Vec<Gap>,
+}
+
+/// Links of a book in this head are gone, between these two snapshots.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    pub book: Address,
+    pub after: u64,
+    pub first_kept: u64,
 }
 
 impl Memory {

@@ -10,28 +10,50 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Task, old};
 
 const MAGIC: &[u8] = b"\xffhw-orders";
-/// Releases 0.5.0 to 0.7.0 wrote version 1.
-const VERSION: u8 = 2;
 /// A file may end in this, as room for more commits. It is not zero, which damage often leaves.
 pub const PADDING: u8 = 0xa5;
 
 /// What such a file can hold.
 pub trait Item: BorshSerialize + BorshDeserialize {
-    fn of_version_1(_body: &[u8]) -> Option<Commit<Self>> {
+    const VERSION: u8 = 2;
+
+    fn of_older_version(_version: u8, _body: &[u8]) -> Option<Commit<Self>> {
         None
     }
 }
 
 impl Item for Task {
-    fn of_version_1(body: &[u8]) -> Option<Commit<Self>> {
-        old::read_commit(body)
+    const VERSION: u8 = 3;
+
+    /// Releases 0.5.0 to 0.7.0 wrote version 1, and 0.8.0 version 2, which has no tokens.
+    fn of_older_version(version: u8, body: &[u8]) -> Option<Commit<Self>> {
+        let task =
+            |(key, id, order, created_at_ms, verdict, valid_until, is_funded, is_bulk)| Self {
+                key,
+                id,
+                order,
+                created_at_ms,
+                verdict,
+                valid_until,
+                is_funded,
+                is_bulk,
+                token: None,
+            };
+        match version {
+            1 => old::read_commit(body),
+            2 => {
+                let (head, number, tasks): Commit<_> = decode(body).ok()?;
+                Some((head, number, tasks.into_iter().map(task).collect()))
+            }
+            _ => None,
+        }
     }
 }
 
 /// Commits are numbered from 0. A later task for an id replaces an earlier one.
-pub fn commit(head: HeadId, number: u64, tasks: &[impl Item]) -> Vec<u8> {
+pub fn commit<T: Item>(head: HeadId, number: u64, tasks: &[T]) -> Vec<u8> {
     let body = encode(&(head, number, tasks));
-    [MAGIC, &encode(&(VERSION, xxh3_64(&body), body.len() as u64)), &body].concat().repeat(2)
+    [MAGIC, &encode(&(T::VERSION, xxh3_64(&body), body.len() as u64)), &body].concat().repeat(2)
 }
 
 #[derive(Debug)]
@@ -89,9 +111,8 @@ fn frame<T: Item>(bytes: &[u8]) -> Option<(Commit<T>, &[u8])> {
     let (body, rest) = rest.split_at_checked(length.try_into().ok()?)?;
     let commit = match version {
         _ if xxh3_64(body) != checksum => None,
-        1 => T::of_version_1(body),
-        VERSION => decode(body).ok(),
-        _ => None,
+        _ if version == T::VERSION => decode(body).ok(),
+        _ => T::of_older_version(version, body),
     };
     Some((commit?, rest))
 }
@@ -118,6 +139,7 @@ mod tests {
                 valid_until,
                 is_funded,
                 is_bulk,
+                token: None,
             }
         };
         let tasks = vec![task("a"), task("b"), task("c")];
@@ -152,12 +174,18 @@ mod tests {
     fn a_commit_of_an_earlier_release_is_read() {
         let (task, head) = (three_commits().0.remove(0), HeadId([1; 32]));
         let old = (task.key, &task.id, &task.order, task.created_at_ms, task.verdict);
-        let body = encode(&(head, 0u64, vec![old]));
-        let frame =
-            [&b"\xffhw-orders\x01"[..], &encode(&(xxh3_64(&body), body.len() as u64)), &body]
-                .concat();
-        let found = read(&frame.repeat(2));
-        assert_eq!((found.head, found.tasks, found.damage), (Some(head), vec![task], None));
+        let rest = (task.valid_until, task.is_funded, task.is_bulk);
+        for (version, body) in
+            [(1, encode(&(head, 0u64, vec![old]))), (2, encode(&(head, 0u64, vec![(old, rest)])))]
+        {
+            let start = encode(&(xxh3_64(&body), body.len() as u64));
+            let found =
+                read(&[&b"\xffhw-orders"[..], &[version], &start, &body].concat().repeat(2));
+            assert_eq!(
+                (found.head, found.tasks, found.damage),
+                (Some(head), vec![task.clone()], None)
+            );
+        }
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub struct Task {
     pub is_funded: bool,
     /// See [`crate::Request::is_bulk`].
     pub is_bulk: bool,
+    /// See [`crate::Request::token`].
+    pub token: Option<SeriesId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

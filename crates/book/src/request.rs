@@ -2,7 +2,7 @@
 
 use headwater_format::{Address, Answer, HeadId, TransferId};
 
-use crate::{Ending, IdHash, Order, Scope};
+use crate::{Ending, IdHash, Order, Scope, SeriesId};
 
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
@@ -17,6 +17,8 @@ pub struct Request {
     pub valid_until: Option<u64>,
     /// A new withdrawal may share a list with others.
     pub is_bulk: bool,
+    /// The customer's token that orders it. A new order is cancelled once that is replaced.
+    pub token: Option<SeriesId>,
     /// It takes no id, whatever its action, and its date and order count for no other request.
     pub only_asks: bool,
 }
@@ -29,6 +31,7 @@ impl Request {
             created_at_ms: None,
             valid_until: None,
             is_bulk: false,
+            token: None,
             only_asks: false,
         }
     }

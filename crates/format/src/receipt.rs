@@ -190,7 +190,9 @@ pub(crate) fn require_saved(
     let next =
         Some(manifest.at(signers.edition() + 1)).filter(|_| header.is_changing() == Some(true));
     let all_cover = holds.iter().all(|hold| is_covered(hold.number, hold.header));
-    match next.into_iter().chain([signers]).find(|it| all_cover && are_by(it)) {
+    // A version 1 header's receipt has the newest holds, however many amendments have come since.
+    let later = manifest.editions().rev().filter(|_| header.is_v1());
+    match later.chain(next).chain([signers]).find(|it| all_cover && are_by(it)) {
         Some(holders) if holders.speaks_for(manifest) => Ok(own.number),
         Some(_) => ends.number(),
         None if all_cover && next == Some(signers) => Err(BadReceipt::LaterManifest),

@@ -27,8 +27,9 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
         archive.manifest().head_id() == manifest.head_id(),
         "the archive is of another head than that manifest"
     );
+    // A store also has a manifest that was only announced when the head closed.
     ensure!(
-        manifest.includes(archive.manifest()),
+        manifest.includes(archive.manifest().at(archive.last_certificate()?.header.edition())),
         "the archive has a later manifest: give the one that `headwater amend fetch` writes"
     );
     let (first, last) = archive.snapshots().context("the archive has no snapshots")?.into_inner();

@@ -147,7 +147,9 @@ impl<'a> Feed<'a> {
         }
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
-        let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0);
+        let in_part = late_sweep.iter().filter(|it| it.is_cut_short);
+        let left_out = left_out.chain(in_part.map(|it| address_of(part.of(it.from)))).collect();
         let (taker, sealing) = (Taker::Wallet, account.sealing);
         Ok(Self {
             service,

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use headwater_book::{Note, Scope, Source};
 use headwater_files::fingerprint;
 use headwater_format::{Address, HeadId, HeaderRef};
 use headwater_reconcile::Archive;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tracing::warn;
 
 use crate::archives::{self, Archived};
@@ -21,6 +22,8 @@ use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
 use crate::{Journal, Node, Setup, Time, keys, learnt};
+
+const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -108,6 +111,7 @@ impl Legacy {
 impl Setup {
     pub async fn init(&self, past: Past, credited: &[String]) -> Result<Outlook> {
         Journal::check_is_free(&self.journal)?;
+        let may_be_first = !matches!(past, Past::Unsaid);
         let legacy = match past {
             Past::Unsaid => self.require_book().await.map(|()| Legacy::default())?,
             Past::Nowhere => Legacy::default(),
@@ -115,7 +119,13 @@ impl Setup {
         };
         self.require_all_credited(&legacy, credited)?;
         self.require_no_revived_key(&legacy).await?;
-        self.make_journal(legacy)
+        let is_first = may_be_first
+            && matches!(timeout(BOOK_PATIENCE, self.has_begun_book()).await, Ok(Ok(false)));
+        let outlook = self.make_journal(legacy)?;
+        if is_first {
+            Journal::seal_as_whole(&self.journal, self.head)?;
+        }
+        Ok(outlook)
     }
 
     /// `known` is a head that the folders must cover, with its records.
@@ -257,6 +267,18 @@ impl Setup {
         let choice = "If its accounts have paid ids in an earlier head, or it replaces other \
              accounts, add --after with the old journal or an archive, so that none is paid again. \
              If not, add --first";
+        let has_run = self.has_begun_book().await.with_context(|| {
+            format!("no member shows whether this wallet has run in this head. {choice}")
+        })?;
+        ensure!(
+            has_run,
+            "no wallet service has begun a book for these accounts in this head. {choice}. If only a key is new, \
+             give that account's `address` in the file instead"
+        );
+        Ok(())
+    }
+
+    async fn has_begun_book(&self) -> Result<bool> {
         let (remotes, link) =
             (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
         let (members, verifier) =
@@ -274,18 +296,13 @@ impl Setup {
             let has_run = match members.ask(ask).await {
                 // Every id from before that is then in doubt.
                 Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => true,
-                answer => answer.with_context(|| {
-                    format!("no member shows whether this wallet has run in this head. {choice}")
-                })?,
+                answer => answer?,
             };
             if has_run {
-                return Ok(());
+                return Ok(true);
             }
         }
-        bail!(
-            "no wallet service has begun a book for these accounts in this head. {choice}. If only a key is new, \
-             give that account's `address` in the file instead"
-        )
+        Ok(false)
     }
 
     async fn archived(

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_book::{Ending, State};
-use headwater_client::api::{ApiError, ErrorBody, HEAD_HEADER, MAX_LIMIT};
+use headwater_client::api::{ApiError, ErrorBody, ErrorCode, HEAD_HEADER, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
 use headwater_http::failover::Cause;
 use headwater_http::{
@@ -106,9 +106,18 @@ impl RemoteWallet {
         loop {
             let query = [("from", from), ("limit", MAX_LIMIT.to_string())];
             let every_kind = [("all_assets", true), ("offers", true)];
-            let page: Listing = self
-                .send(self.request(Method::GET, "/v1/payments").query(&query).query(&every_kind))
-                .await?;
+            let asking = self.request(Method::GET, "/v1/payments").query(&query).query(&every_kind);
+            let page: Listing = match self.send(asking).await {
+                Ok(page) => page,
+                // Ids only name transfers here, so one that it lacks stays unnamed.
+                Err(error) => {
+                    let gone =
+                        error.downcast_ref::<ApiError>().filter(|it| it.code == ErrorCode::Pruned);
+                    let onward = gone.and_then(|it| it.resume_from.clone());
+                    from = onward.filter(|onward| **onward != query[0].1).ok_or(error)?.into();
+                    continue;
+                }
+            };
             let is_past = page.payments.iter().any(|it| it.snapshot > Some(*snapshots.end()));
             let is_stuck = page.payments.is_empty();
             ids.extend(

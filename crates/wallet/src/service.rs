@@ -122,6 +122,7 @@ impl Service {
                 hints: Turns::new(64),
                 requests: Turns::new(64),
                 room: room::new(),
+                started: tokio::time::Instant::now(),
                 term: 0.into(),
                 balances: Default::default(),
             });

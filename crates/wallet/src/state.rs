@@ -19,6 +19,7 @@ pub struct ServiceState {
     pub core: Handle,
     /// Random, and new at every start. Of two standbys, the lower takes over.
     pub instance: String,
+    pub started: tokio::time::Instant,
     /// Refuses a payee's address that names no head.
     pub named_payees: bool,
     /// In the engine's order.

@@ -99,20 +99,17 @@ struct Known {
 #[derive(Clone, Copy)]
 pub struct TokenChange {
     address: Address,
-    /// Its time, and then some random bits.
     number: u64,
 }
 
 impl TokenChange {
-    const RANDOM_BITS: u32 = 20;
-
     pub fn now(address: Address) -> Self {
-        let random = rand::random::<u64>() >> (u64::BITS - Self::RANDOM_BITS);
-        Self { address, number: Time::now().0 << Self::RANDOM_BITS | random }
+        let random = rand::random::<u64>() >> (u64::BITS - SeriesId::RANDOM_BITS);
+        Self { address, number: Time::now().0 << SeriesId::RANDOM_BITS | random }
     }
 
     pub fn time_ms(self) -> u64 {
-        self.number >> Self::RANDOM_BITS
+        self.id().time_ms()
     }
 
     pub fn id(self) -> SeriesId {
@@ -120,7 +117,7 @@ impl TokenChange {
     }
 
     pub fn is_newest(self, wallet: &Wallet) -> std::io::Result<Result<bool, Refusal>> {
-        wallet.is_newest(self.id(), self.time_ms())
+        wallet.is_newest(self.id())
     }
 }
 

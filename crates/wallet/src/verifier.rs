@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::OptionFuture;
 use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
@@ -41,6 +42,7 @@ use scans::Scans;
 
 /// Rounds this close together are read in one request, with those between them.
 const NEAR_ROUNDS: u64 = 4;
+const OLD_AFTER_ROUNDS: u64 = 64;
 
 /// No honest member sends this.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -159,6 +161,15 @@ impl Verifier {
         let at_hand = self.recent.run(wanted.clone());
         if !at_hand.is_empty() {
             return Ok(at_hand);
+        }
+        // Readers who are behind together share each fetch. News must wait for none.
+        let is_old = wanted.start().saturating_add(OLD_AFTER_ROUNDS) < self.proven_saved();
+        let _turn =
+            OptionFuture::from(is_old.then(|| self.recent.turn_to_fetch(client.url(), &wanted)))
+                .await;
+        let fetched = self.recent.run(wanted.clone());
+        if !fetched.is_empty() {
+            return Ok(fetched);
         }
         let after = wanted.start().checked_sub(1).ok_or_else(|| lie("snapshot 0 is empty"))?;
         let (count, began) = (wanted.end() - after, Instant::now());

@@ -122,7 +122,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         let why = match feed.left_out.first() {
             _ if page.is_far_behind => LONG_READ.into(),
             Some(former) => format!(
-                "history does not show when {former} was given up, so nothing that came in there is posted"
+                "the wallet cannot tell which payments to {former} were the firm's, so it leaves some out: credit them from a statement"
             ),
             None => String::new(),
         };

@@ -110,7 +110,6 @@ async fn a_customers_waiting_batches_get_only_its_share_of_room() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an order outlives its token")]
 async fn an_order_ends_with_its_token_also_after_a_restart() {
     let (firm, null) = (Firm::start(FUNDS).await, Value::Null);
     let (token, prefix) = customer(&firm).await;
@@ -134,6 +133,24 @@ async fn an_order_ends_with_its_token_also_after_a_restart() {
     let path = format!("/v1/payments/{prefix}");
     assert_eq!(
         firm.until(Method::GET, &path, &null, |it| it["final"] == true).await["status"],
-        "cancelled", "known issue: an order outlives its token"
+        "cancelled",
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_of_token_that_was_not_answered_replaces_no_later_token() {
+    let (mut firm, liar) = super::lies::firm_with_liar().await;
+    let mut honest = firm.config.clone();
+    honest["members"] = json!([firm.config["members"].as_array_mut().unwrap().pop()]);
+    let firm = firm.started().await;
+    customer(&firm).await;
+    liar.tell(super::liar::Lie::DropsTransfers);
+    let refused = firm.call(Method::POST, TOKEN, &json!({ "scope": "pay" })).await;
+    assert_eq!(refused["error"]["code"], "not_ready");
+    let copy = firm.serve("copy", &honest, init).await;
+    let (token, _) = customer(&copy).await;
+    liar.tell(super::liar::Lie::None);
+    assert_eq!(firm.pay("later", 1).await["status"], "saved");
+    let reply = ask(&copy, &token, Method::GET, "/v1/balances", &Value::Null).await;
+    assert!(reply["error"].is_null(), "{reply}");
 }

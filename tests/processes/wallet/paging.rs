@@ -157,7 +157,8 @@ async fn a_deposit_is_income_only_once_its_round_is_proven_saved() {
     let path = format!("/v1/incoming?from={}", text(&before["next"]));
     let page = firm.call(Method::GET, &path, &null).await;
     // A certificate that is far enough ahead is a proof too.
-    let proven = super::lies::newest(&firm).await - headwater_format::limits::MAX_OPEN_ROUNDS;
+    let proven =
+        super::lies::newest(&firm).await.saturating_sub(headwater_format::limits::MAX_OPEN_ROUNDS);
     assert!(page["payments"][0]["snapshot"].as_u64() <= Some(proven), "{page}");
     liar.tell(Lie::None);
     firm.until(Method::GET, &path, &null, |it| it["payments"][0]["amount"] == "555").await;
@@ -188,4 +189,23 @@ async fn a_restored_backup_calls_no_paid_id_pending() {
         firm.call(Method::GET, "/v1/payments/rent", &null).await["error"]["code"],
         "not_ready"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawal_behind_a_payment_in_the_newest_snapshot_is_read_and_named() {
+    let (firm, null) = (Firm::start(FUNDS).await, Value::Null);
+    firm.pay("first", 1).await;
+    // No later block brings another snapshot.
+    firm.net.ledger_admin().unwrap().set_block_ms(600_000).await.unwrap();
+    for turn in 0..8 {
+        let withdrawal =
+            json!({ "id": format!("out-{turn}"), "kind": "withdrawal", "amount": "2" });
+        let batch = json!({ "payments": [firm.order(&format!("pay-{turn}"), 1), withdrawal] });
+        firm.call(Method::POST, "/v1/batches?wait_ms=0", &batch).await;
+        let has_both = |it: &Value| it["lines"][3 + 2 * turn].is_object();
+        let statement = firm.until(Method::GET, "/v1/statement", &null, has_both).await;
+        assert!(statement["lines"].as_array().unwrap()[1..].iter().all(|it| it["id"].is_string()));
+        let path = format!("/v1/payments/out-{turn}");
+        firm.until(Method::GET, &path, &null, |it| it["status"] == "saved").await;
+    }
 }

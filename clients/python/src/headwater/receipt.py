@@ -87,7 +87,9 @@ class SavedHeader(SparseModel):
             return signers
         require(bool(self.holds), "NeedsSettlement", "it has no holds: give the settled header")
         # The last snapshots of one manifest may be held by the members of the next.
-        holders = manifest.since(certified)[: 2 if certified.changing else 1]
+        # A version 1 header's receipt has the newest holds.
+        most = 2 if certified.changing else 1
+        holders = manifest.since(certified)[: None if _is_v1(certified) else most]
         are_covered = all(is_covered(hold.number, hold.header) for hold in self.holds)
         held = [it for it in holders if are_covered and self._is_held_under(it)]
         require(bool(held), "Holds", "not every member has a valid hold for that snapshot")

@@ -166,6 +166,16 @@ impl Task {
     fn unpaid(id: String, order: Option<crate::Order>, why: Unpaid) -> Self {
         let (key, (created_at_ms, valid_until, is_funded, is_bulk)) =
             (IdHash::of(&id), Default::default());
-        Self { key, id, order, created_at_ms, verdict: Some(why), valid_until, is_funded, is_bulk }
+        Self {
+            key,
+            id,
+            order,
+            created_at_ms,
+            verdict: Some(why),
+            valid_until,
+            is_funded,
+            is_bulk,
+            token: None,
+        }
     }
 }

@@ -67,7 +67,7 @@ impl<R: Rows> Engine<R> {
         }
         let mut until_ms = record.doubted_until_ms?;
         if self.knows_all() {
-            until_ms = until_ms.min(self.gone_until_ms()?);
+            until_ms = until_ms.min(self.gone_until_ms().filter(|_| !self.was_read_whole(record))?);
         }
         (created_at_ms <= Some(until_ms)).then_some(until_ms)
     }

@@ -14,6 +14,8 @@ pub struct LateSweep {
     pub from: Address,
     /// The snapshot of the sweep's last transfer.
     pub last: u64,
+    /// It took along more entries than a wallet keeps, so the feed lacks some that have arrived.
+    pub is_cut_short: bool,
     whole_through: u64,
     arrived: BTreeSet<EntryId>,
 }
@@ -70,7 +72,13 @@ impl<R: Rows> Engine<R> {
             ends[&from].max(memos.swept_through.get(&account).copied().unwrap_or(0));
         let arrived =
             memos.swept_late.iter().filter(|it| *it.1 == account).map(|it| *it.0).collect();
-        Some(LateSweep { from, last, whole_through, arrived })
+        Some(LateSweep {
+            from,
+            last,
+            is_cut_short: memos.has_too_many_swept(),
+            whole_through,
+            arrived,
+        })
     }
 
     /// Those that an operator has listed.

@@ -141,6 +141,7 @@ impl<R: Rows> Engine<R> {
 
     /// A later task for an id replaces an earlier one.
     pub(super) fn keep(&mut self, task: Task, was_signed: bool) {
+        self.tokens.note_task(&task);
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
         let line = self.line_for(&task, false);
@@ -206,6 +207,7 @@ impl<R: Rows> Engine<R> {
             };
         }
         let Open { task, arrival, line, pocket, seems_expired, .. } = open;
+        self.tokens.count(task, is_in);
         let key = is_in.then_some(task.key);
         let is_dealt_with = line.is_signed() || (*seems_expired && open.is_resting());
         if let Some(last) = task.valid_until.filter(|_| task.verdict.is_none() && !is_dealt_with) {

@@ -59,6 +59,9 @@ impl<R: Rows> Engine<R> {
             links.drain(..passed.map_or(links.len(), |at| at + 1));
         } else if let Some(until_ms) = gap {
             self.note_gap(source, until_ms);
+            let first_kept =
+                links.first().map(|it| it.1.snapshot).or(end.map(|it| it.snapshot + 1));
+            self.note_gap_in_list(book, position.snapshot, first_kept.unwrap_or(0));
             if let Some(end) = end.filter(|_| links.is_empty()) {
                 let position = Position { last: end.record.last, snapshot: end.snapshot };
                 self.move_to(source, position);
@@ -83,6 +86,8 @@ impl<R: Rows> Engine<R> {
         (progress.through, progress.is_unfinished) = (position.snapshot.saturating_sub(1), true);
         progress.spot = progress.spot.start();
         self.memory.has_ended = false;
+        let head = self.head();
+        self.memory.gaps.retain(|gap| source != Source::Book(Scope { head, account: gap.book }));
         self.set_gone(source, None);
         true
     }

@@ -7,6 +7,7 @@ mod batches;
 mod doubts;
 mod endings;
 mod formers;
+mod gaps;
 mod hearsay;
 mod heirs;
 mod lines;
@@ -23,6 +24,7 @@ mod signing;
 mod splits;
 mod suspicions;
 mod tasks;
+mod tokens;
 
 use std::collections::HashSet;
 use std::io;
@@ -88,6 +90,7 @@ pub struct Engine<R> {
     open: HashMap<IdHash, Box<Open>>,
     lines: lines::Lines,
     offers: offers::Checks,
+    tokens: tokens::Tokens,
     batches: Vec<batches::Batch>,
     clock: signing::HeadClock,
     flights: Flights,
@@ -125,6 +128,7 @@ impl<R: Rows> Engine<R> {
             open: HashMap::default(),
             lines: Default::default(),
             offers: Default::default(),
+            tokens: Default::default(),
             batches: Vec::new(),
             clock: Default::default(),
             flights: Flights::default(),
@@ -182,6 +186,7 @@ impl<R: Rows> Engine<R> {
         self.read_on()?;
         self.blame_listing();
         self.prepare()?;
+        self.follow_tokens()?;
         self.sign_all();
         self.decide_batches()?;
         self.ask_records();

@@ -140,6 +140,8 @@ impl<R: Rows> Engine<R> {
         if self.stage == Stage::Ready && self.has_caught_up() && self.preparation.has_news {
             self.preparation.has_news = false;
             self.tell_doubts();
+            self.note_whole();
+            self.tokens.check_all();
             self.take_up_tasks()?;
             // Another wallet may have adopted what this one does not list.
             let bar = self.preparation.bar;

@@ -306,6 +306,7 @@ impl<R: Rows> Engine<R> {
         key: IdHash,
         mut record: Record,
     ) -> io::Result<()> {
+        self.tokens.note_id(key);
         record.head = source.scope().map(|it| it.head).filter(|it| *it != self.head());
         let progress = self.sources.edit(source);
         progress.first_ending = progress.first_ending.into_iter().chain(record.snapshot).min();

@@ -72,15 +72,10 @@ impl<R: Rows> Engine<R> {
         self.report(task.order.clone(), state)
     }
 
-    /// Whether the book, as far as it is read, has this id last of its series. A series ends with its
-    /// head, as no link could replace its newest after that.
-    pub fn is_newest(&self, id: SeriesId, created_at_ms: u64) -> io::Result<Result<bool, Refusal>> {
-        Ok(match self.doubt(Some(created_at_ms)) {
-            _ if self.is_settled() => Err(Refusal::Settled),
-            _ if !self.knows_all() => Err(self.refusal_to_wait()),
-            Some(doubt) => Err(doubt),
-            None => Ok(self.cache.newest_in_series(id)? == Some(id.key())),
-        })
+    /// The text of an id that is pending, or that a caller has named since it ended.
+    pub fn id_of(&self, key: IdHash) -> io::Result<Option<String>> {
+        let pending = self.open.get(&key).map(|open| open.task.id.clone());
+        Ok(pending.or(self.cache.record(key)?.and_then(|record| record.id)))
     }
 
     /// The oldest ids with no known ending. Each order is from its account's present address.

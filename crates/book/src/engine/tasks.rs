@@ -157,6 +157,7 @@ impl<R: Rows> Engine<R> {
             valid_until: request.valid_until.into_iter().chain(lapse).min(),
             is_funded: false,
             is_bulk: request.is_bulk,
+            token: request.token,
         })
     }
 
@@ -243,7 +244,7 @@ impl<R: Rows> Engine<R> {
         Ok(Ok(self.report_open(key)))
     }
 
-    fn cancel(&mut self, key: IdHash) {
+    pub(super) fn cancel(&mut self, key: IdHash) {
         if self.open[&key].task.verdict.is_none() {
             self.amend(key, |open| open.task.verdict = Some(Unpaid::Cancelled));
             self.effects.tasks.push(self.open[&key].task.clone());

@@ -153,6 +153,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
         valid_until: None,
         is_funded: false,
         is_bulk: false,
+        token: None,
     };
     Some((head, number, tasks.into_iter().map(task).collect()))
 }

@@ -255,8 +255,12 @@ impl Memos {
         }
     }
 
+    pub fn has_too_many_swept(&self) -> bool {
+        self.swept_late.len() >= MAX_SWEPT_ENTRIES
+    }
+
     fn note_sweep(&mut self, spend: &Spend, to: Address) {
-        if !self.moved_to.is_empty() && self.swept_late.len() < MAX_SWEPT_ENTRIES {
+        if !self.moved_to.is_empty() && !self.has_too_many_swept() {
             self.swept_late.extend(spend.inputs.iter().map(|entry| (*entry, to)));
         }
         if self.moved_to.len() < MAX_MOVES {
@@ -277,6 +281,23 @@ mod tests {
     use headwater_format::{Body, SecretKey};
 
     use super::*;
+
+    #[test]
+    fn a_sweep_of_more_entries_than_are_kept_is_known_to_be_cut_short() {
+        let (to, mut memos) =
+            (Address::owner_only(SecretKey::generate().public()), Memos::default());
+        let mut sweep = |count| {
+            let transfer = TransferId::default();
+            let inputs = (0..count)
+                .map(|at: u64| EntryId(headwater_format::hash_of("entry", &at).0))
+                .collect();
+            let spend =
+                Spend { snapshot: 1, transfer, inputs, outputs: vec![], first_withdrawal: None };
+            memos.note_sweep(&spend, to);
+            memos.has_too_many_swept()
+        };
+        assert_eq!([1, 100, MAX_SWEPT_ENTRIES as u64].map(&mut sweep), [false, false, true]);
+    }
 
     #[test]
     fn an_earmark_counts_exactly_where_the_head_refuses_it() {

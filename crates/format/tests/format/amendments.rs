@@ -165,3 +165,14 @@ fn the_way_to_any_earlier_header_has_at_most_16_steps_for_each_level() {
     let longest = (7..4_507).step_by(3).map(|to| descent(&chain, to).ancestors.len()).max();
     assert!(longest <= Some(3 * 16 + 2), "{longest:?}");
 }
+
+#[test]
+fn a_version_1_header_takes_the_holds_of_a_later_manifests_members() {
+    let mut header = header();
+    set_applied(&mut header, vec![Hash(ID.0)], Hash::default());
+    let snapshot = HeaderProof::new(&[], &certify(header));
+    let holds = keys(1).map(|key| hold_v1(500, &key)).into();
+    let receipt = Receipt { salt: None, snapshot, holds, ..receipt(0, 0) };
+    assert_eq!(receipt.verify(&amended(), None), Ok(7));
+    assert_eq!(receipt.verify(&manifest(), None), Err(BadReceipt::Holds));
+}

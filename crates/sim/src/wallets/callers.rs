@@ -64,6 +64,7 @@ impl World {
             created_at_ms: *created_at_ms,
             valid_until: *valid_until,
             is_bulk: *is_bulk,
+            token: None,
             only_asks: false,
         }
     }

@@ -256,6 +256,7 @@ impl World {
                         valid_until,
                         is_funded,
                         is_bulk,
+                        token: None,
                     };
                     tasks.extend(past.pending.contains_key(&task.id).then_some(task));
                     continue;

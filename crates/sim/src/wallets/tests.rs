@@ -5,6 +5,7 @@ mod crowds;
 mod endings;
 mod firsts;
 mod funds;
+mod gaps;
 mod listings;
 mod market;
 mod notes;

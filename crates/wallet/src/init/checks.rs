@@ -1,6 +1,8 @@
 //! What must hold before accounts go on in another head, besides that their ids are all known.
 
 use anyhow::{Context, Result, bail, ensure};
+use headwater_format::Asset;
+use headwater_store::Lens;
 use tokio::sync::watch;
 
 use super::Legacy;
@@ -24,6 +26,7 @@ impl Setup {
         let folders = || legacy.journals.iter().map(|it| it.folder.as_path());
         let posted = folders().map(|it| Delivered::read(it, &mut Vec::new()));
         let posted = posted.collect::<Result<Vec<_>>>()?;
+        let lens = self.remotes.webhook.as_ref().map_or(Lens::of(Asset::COIN), |it| it.lens);
         let behind =
             readers::unfinished(folders()).context("cannot read an old journal's `readers`")?;
         for (name, signer) in self.signers.iter().filter(|it| !credited.contains(it.0)) {
@@ -31,8 +34,9 @@ impl Setup {
             let way_on =
                 format!("If you cannot, credit that from a statement, and add --credited {name}");
             for part in [Part::Own, Part::SubAccounts] {
-                let place_of =
-                    |address: &_| posted.iter().filter_map(|it| it.least((*address, part), webhook.lens)).max();
+                let place_of = |address: &_| {
+                    posted.iter().filter_map(|it| it.least((*address, part), lens)).max()
+                };
                 let is_wanted =
                     self.remotes.webhook.as_ref().is_some_and(|it| it.parts().contains(&part));
                 // No place can be past a settlement on another ledger, so there only the file counts.

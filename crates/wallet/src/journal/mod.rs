@@ -101,6 +101,13 @@ impl Journal {
         Ok(move_folder(&orders, &folder.join(ORDERS_FILE))?)
     }
 
+    /// For a wallet's first journal in its head: no caller has been told an ending that it lacks.
+    pub(crate) fn seal_as_whole(folder: &Path, head: HeadId) -> Result<()> {
+        let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
+        let sum = Contents::open(folder, Some(head), Kind::Service(&[]))?.cache.sum();
+        Seal::open(folder, None)?.set(Some(sum))
+    }
+
     /// Leaves it as if [`Self::create`] had been interrupted.
     pub(crate) fn unmake(folder: &Path) -> Result<()> {
         let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;

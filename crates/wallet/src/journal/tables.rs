@@ -98,6 +98,7 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
         valid_until: None,
         is_funded: false,
         is_bulk: false,
+        token: None,
     }
 }
 

@@ -21,6 +21,7 @@ pub fn task(id: &str) -> Task {
         valid_until: None,
         is_funded: false,
         is_bulk: false,
+        token: None,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_book::{Kind, Order, Refusal};
+use headwater_book::{Kind, Order, Place, Refusal};
 use headwater_client::api::{ApiError, ErrorCode, FROM_NOW};
 use headwater_format::Address;
 use headwater_http::extract::{self, Query};
@@ -100,13 +100,27 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     }
     let is_read = service.read_book(READ_PATIENCE).await?;
     let first = reader.place;
-    let look = service.inspect(move |it| (it.list(first, limit), it.list_sources(first)));
-    let (found, sources) = look.await?;
-    let found = found.map_err(unreadable)?;
+    let look = service
+        .inspect(move |it| (it.list(first, limit), it.list_sources(first), it.gap_in_list(first)));
+    let (found, sources, gap) = look.await?;
+    let mut found = found.map_err(unreadable)?;
+    let is_listed = sources.is_some();
     if let Some(sources) = sources {
         reader = reader.meet(&sources, head)?;
     }
-    let caught_up = is_read && found.len() < limit;
+    if let Some((last, first_kept)) = gap {
+        found.retain(|(place, ..)| place.snapshot <= last);
+        if found.is_empty() && is_listed {
+            reader.place = Place { snapshot: first_kept, ..Place::FIRST };
+            let again = format!("{}{asked}", reader.write(head));
+            let message = format!(
+                "ids may have ended before snapshot {first_kept} in history that this wallet lacks: \
+                 ask its partner, or go on without them with from={again}"
+            );
+            return Err(ApiError::new(ErrorCode::Pruned, message).resuming_from(again).into());
+        }
+    }
+    let caught_up = gap.is_none() && is_read && found.len() < limit;
     reader.place = found.last().map_or(first, |(last, ..)| last.next());
     let payments: Vec<_> = found
         .into_iter()

@@ -4,7 +4,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Arc;
 
 use headwater_book::{
-    Action, Ending, Kind, Order, Refusal, Reply, Report, Request, State, Task, Unpaid,
+    Action, Ending, Kind, Order, Refusal, Reply, Report, Request, SeriesId, State, Task, Unpaid,
 };
 use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
@@ -56,6 +56,8 @@ pub struct OrderBody {
     valid_until: Option<u64>,
     created_at: Option<Time>,
     bulk: Option<bool>,
+    /// From the partner: the id of the link that made the customer's token which ordered this.
+    ordered_by: Option<String>,
     /// For an id that the wallet has, in an asset that this head lacks: a manifest that names it.
     #[serde(skip)]
     naming: Option<Arc<Manifest>>,
@@ -198,6 +200,11 @@ impl ServiceState {
             true => self.ending(grant, &body, kind, reference)?,
             false => self.spending(grant, &body, kind, reference)?,
         };
+        let handed = body.ordered_by.as_deref().map(|id| {
+            let id = SeriesId::read(id).filter(|_| grant.accounts().is_none());
+            id.ok_or_else(|| bad("`ordered_by` is only for the wallet's partner"))
+        });
+        let token = self.sub_accounts.origin(grant).map(|made| made.id()).or(handed.transpose()?);
         let pays_owner = kind == Kind::Withdrawal && body.to.is_none();
         let action = if pays_owner { Action::PayOwner(order) } else { Action::Pay(order) };
         let created_at_ms = body.created_at.map(|time| time.0);
@@ -207,6 +214,7 @@ impl ServiceState {
             created_at_ms,
             valid_until: body.valid_until,
             is_bulk: body.bulk == Some(true),
+            token,
             only_asks: false,
         })
     }
@@ -323,6 +331,7 @@ impl ServiceState {
             valid_until: task.valid_until,
             created_at: task.created_at_ms.map(Time),
             bulk: task.is_bulk.then_some(true),
+            ordered_by: task.token.map(SeriesId::text),
             naming: None,
         };
         (PATHS.iter().find(|it| it.0 == kind).expect("each kind has a path").1, body)

@@ -29,6 +29,8 @@ pub const MAX_BATCH_BYTES: usize = 8 << 20;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 /// A whole batch needs a list of its accounts' entries, however soon its caller wants a reply.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(10);
+/// So long after its start, a wallet that is catching up holds a request rather than refuse it.
+const START_PATIENCE: Duration = Duration::from_secs(3);
 /// Between looks at what the engine gives no notice of.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -371,6 +373,13 @@ impl ServiceState {
                 Ok(report) => !report.state.is_final(),
                 Err(refusal) => *refusal == Refusal::CatchingUp,
             });
+            if is_last && self.started.elapsed() < START_PATIENCE {
+                open.retain(|index| replies[*index] == Err(Refusal::CatchingUp));
+                if !open.is_empty() {
+                    sleep(PAUSE).await;
+                    continue;
+                }
+            }
             if open.is_empty() || is_last {
                 return Ok(replies);
             }

@@ -226,8 +226,7 @@ impl ServiceState {
         let read = |it: Node| async move { members.verifier.ids_paid_by(&it.client, paid).await };
         let keys: Vec<((TransferId, usize), IdHash)> = members.ask(read).await.map_err(no_feed)?;
         let look = move |wallet: &mut Wallet| {
-            let name =
-                |(transfer, key)| Ok((transfer, wallet.cache().record(key)?.and_then(|it| it.id)));
+            let name = |(transfer, key)| Ok((transfer, wallet.id_of(key)?));
             keys.into_iter().map(name).collect::<std::io::Result<HashMap<_, _>>>()
         };
         let ids = self.inspect(look).await?.map_err(unreadable)?;

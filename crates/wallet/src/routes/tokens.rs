@@ -14,14 +14,26 @@ use headwater_format::Address;
 use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
 use headwater_http::{Scope, TokenId};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::sub_accounts::change;
 use super::{Caller, ServiceState, Shared, unreadable};
+use crate::core::{Handle, Wallet};
 use crate::explain_refusal;
 use crate::sub_accounts::TokenChange;
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const PROBE_PAUSE: Duration = Duration::from_millis(100);
+
+/// Gives a change up when its request ends, also if the caller has hung up.
+struct Asking(Handle, TokenChange);
+
+impl Drop for Asking {
+    fn drop(&mut self) {
+        let (core, change) = (self.0.clone(), self.1.id());
+        tokio::spawn(async move { core.inspect(move |wallet| wallet.abandon(change)).await });
+    }
+}
 
 pub async fn refuse_replaced(
     State(service): Shared,
@@ -43,9 +55,20 @@ pub async fn refuse_replaced(
 }
 
 async fn require_newest(service: &ServiceState, made: TokenChange) -> Result<()> {
-    let is_newest = match service.read_book(PATIENCE).await? {
-        true => service.inspect(move |it| made.is_newest(it)).await?.map_err(unreadable)?,
-        false => Err(Refusal::CatchingUp),
+    let deadline = Instant::now() + PATIENCE;
+    let is_newest = loop {
+        if !service.read_book(deadline.saturating_duration_since(Instant::now())).await? {
+            break Err(Refusal::CatchingUp);
+        }
+        let look = move |wallet: &mut Wallet| {
+            let verdict = made.is_newest(wallet)?;
+            Ok((verdict != Ok(true) || wallet.prove_present()).then_some(verdict))
+        };
+        match service.inspect(look).await?.map_err(unreadable)? {
+            Some(verdict) => break verdict,
+            None if Instant::now() >= deadline => break Err(Refusal::CatchingUp),
+            None => sleep(PROBE_PAUSE).await,
+        }
     };
     let why = match is_newest {
         Ok(true) => return Ok(()),
@@ -77,6 +100,7 @@ pub async fn replace(
     }
     change(service, move |all| all.drop_token(address)).await?;
     let new = TokenChange::now(address);
+    let _asking = Asking(service.core.clone(), new);
     let request = headwater_book::Request {
         created_at_ms: Some(new.time_ms()),
         ..headwater_book::Request::new(new.id().text(), Action::Cancel)

@@ -162,7 +162,10 @@ impl Verifier {
             let mut rounds = near.flat_map(|it| self.recent.run(it..=it));
             rounds.any(|it| lens.movements(&it.applied, party).next().is_some())
         };
-        add(&mut feed, self.recent.run(wanted));
+        while let rounds = self.recent.run(feed.through + 1..=last)
+            && !rounds.is_empty()
+            && add(&mut feed, rounds)
+        {}
         if feed.movements.len() < enough && is_busy(feed.through) {
             let (end, is_all) = end_of(client).await?;
             let most = end.min(last).min(feed.through + UNNAMED_ROUNDS);

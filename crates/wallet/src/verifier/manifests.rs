@@ -198,6 +198,10 @@ impl Verifier {
                     |known: &mut KnownManifest| known.prove(&manifest, signers.edition());
                 verify(&manifest).inspect(|_| self.learn(in_force))
             }
+            // The oldest receipts have the newest members' holds.
+            Err(BadReceipt::Holds) if proof.certificate.header.version_number() == Some(1) => {
+                verify(&*self.follow_amendments(client).await?)
+            }
             verdict => verdict,
         };
         // The way was too long for the proof to carry, or the proof was made just before the turn.

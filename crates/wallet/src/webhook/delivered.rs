@@ -57,7 +57,13 @@ impl Delivered {
                 Cursors::new()
             }
         };
-        Ok(Self { path, cursors: cursors.into(), posted: 0.into(), failures: 0.into(), troubles: <_>::default() })
+        Ok(Self {
+            path,
+            cursors: cursors.into(),
+            posted: 0.into(),
+            failures: 0.into(),
+            troubles: <_>::default(),
+        })
     }
 
     /// Release 0.5.0 kept cursors by name, and not which address had the name. So the addresses that

@@ -1,0 +1,49 @@
+//! Where in this head's snapshots the wallet lacks history, and how far it is known to lack none.
+
+use super::Engine;
+use crate::memory::Gap;
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    /// Call it once all is read. A gap that comes later hides nothing from before these links.
+    pub(super) fn note_whole(&mut self) {
+        if let Some(book) =
+            self.book().filter(|_| self.knows_all() && self.gone_until_ms().is_none())
+        {
+            self.memory.whole_through = vec![self.sources[book].spot];
+        }
+    }
+
+    pub(super) fn was_read_whole(&self, record: &Record) -> bool {
+        let mut marks = self.memory.whole_through.iter();
+        marks.any(|mark| mark.source == record.spot.source && record.spot <= *mark)
+    }
+
+    /// The first gap that a reader of [`Self::list`] meets from `place` on: the last snapshot that it
+    /// can list before the gap, and the first after it.
+    pub fn gap_in_list(&self, place: Place) -> Option<(u64, u64)> {
+        let in_links = self.memory.gaps.iter().filter(|gap| {
+            self.doubted().any(|source| source == Source::Book(self.scope(gap.book)))
+        });
+        let in_links = in_links.map(|gap| (gap.after, gap.first_kept));
+        // A journal of 0.8.0 knows only where a book's first gap begins, and none where memos do.
+        let others = self.doubted().filter_map(|source| {
+            let (progress, scope) = (&self.sources[source], source.scope()?);
+            let after = match source {
+                _ if scope.head != self.head() => return None,
+                Source::Memos(_) => Some(progress.memos.gone_through).filter(|last| *last > 0)?,
+                _ if self.memory.gaps.iter().any(|gap| gap.book == scope.account) => return None,
+                _ => progress.whole?.0.snapshot,
+            };
+            Some((after, after + 1))
+        });
+        in_links.chain(others).filter(|gap| place.snapshot < gap.1).min()
+    }
+
+    pub(super) fn note_gap_in_list(&mut self, book: Scope, after: u64, first_kept: u64) {
+        if book.head == self.head() {
+            let first_kept = first_kept.max(after + 1);
+            self.memory.gaps.push(Gap { book: book.account, after, first_kept });
+        }
+    }
+}

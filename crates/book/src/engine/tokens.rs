@@ -1,0 +1,134 @@
+//! A customer's token is the newest id of its series. Its orders end with it, and a change of it ends
+//! with the request that asked for it. See `journal/bugs/an-order-outlived-its-token.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use super::Engine;
+use super::lines::Line;
+use crate::flights::Purpose;
+use crate::*;
+
+type Series = [u8; 8];
+
+#[derive(Default)]
+pub struct Tokens {
+    /// The pending ids that tokens have ordered, and the pending changes of tokens.
+    orders: BTreeSet<(Series, IdHash)>,
+    changes: BTreeSet<(Series, IdHash)>,
+    /// Orders whose token may have been replaced since they were last checked.
+    unchecked: BTreeSet<IdHash>,
+    abandoned: BTreeSet<IdHash>,
+    wants_probe: bool,
+}
+
+fn within(all: &BTreeSet<(Series, IdHash)>, series: Series) -> impl Iterator<Item = IdHash> {
+    all.range((series, IdHash([0; 16]))..=(series, IdHash([u8::MAX; 16]))).map(|entry| entry.1)
+}
+
+impl Tokens {
+    pub fn count(&mut self, task: &Task, is_in: bool) {
+        let change = SeriesId::read(&task.id);
+        for (all, id) in [(&mut self.orders, task.token), (&mut self.changes, change)] {
+            match id.map(|id| (id.key_prefix(), task.key)) {
+                Some(entry) if is_in => _ = all.insert(entry),
+                Some(entry) => _ = all.remove(&entry),
+                None => {}
+            }
+        }
+    }
+
+    pub fn note_task(&mut self, task: &Task) {
+        self.unchecked.extend(task.token.map(|_| task.key));
+        self.note_id(task.key);
+    }
+
+    /// That id is pending or has ended. If it is of a series, it may replace a token.
+    pub fn note_id(&mut self, key: IdHash) {
+        let series = *key.0.first_chunk().expect("a hash is longer");
+        self.unchecked.extend(within(&self.orders, series));
+    }
+
+    pub fn check_all(&mut self) {
+        self.unchecked.extend(self.orders.iter().map(|entry| entry.1));
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    /// Whether the book, as far as it is read, has this id last of its series. A series ends with its
+    /// head, as no link could replace its newest after that.
+    pub fn is_newest(&self, id: SeriesId) -> io::Result<Result<bool, Refusal>> {
+        Ok(match self.doubt_about_token(id) {
+            _ if self.is_settled() => Err(Refusal::Settled),
+            _ if !self.knows_all() => Err(self.refusal_to_wait()),
+            Some(until_ms) => Err(Refusal::HistoryGone { until_ms }),
+            None => Ok(self.cache.newest_in_series(id)? == Some(id.key())),
+        })
+    }
+
+    /// Only links change tokens, so a gap in memos hides no change.
+    fn doubt_about_token(&self, id: SeriesId) -> Option<u64> {
+        let books = self.doubted().filter(|source| !matches!(source, Source::Memos(_)));
+        let until_ms = books.filter_map(|source| self.sources[source].gone_until_ms).max();
+        until_ms.filter(|until_ms| id.time_ms() <= *until_ms)
+    }
+
+    /// Whether a nonce of this run's is in the book. If not, it links one. Until then, a member may
+    /// be showing a true but old end of the book, from before a token was taken away.
+    pub fn prove_present(&mut self) -> bool {
+        self.tokens.wants_probe = true;
+        self.preparation.has_probed
+    }
+
+    /// Its caller has gone, and may since have asked another wallet for a token that this would replace.
+    pub fn abandon(&mut self, change: SeriesId) {
+        self.tokens.abandoned.insert(change.key());
+    }
+
+    /// It comes before anything is signed.
+    pub(super) fn follow_tokens(&mut self) -> io::Result<()> {
+        for key in std::mem::take(&mut self.tokens.abandoned) {
+            match self.open.get(&key).map(|open| open.line) {
+                // That link can follow no newer change. It is only never signed again.
+                Some(Line::Signed) => _ = self.tokens.abandoned.insert(key),
+                Some(_) => self.decide(key, Err(Refusal::CatchingUp)),
+                None => {}
+            }
+        }
+        if !self.knows_all() || self.is_settled() {
+            return Ok(());
+        }
+        let mut verdicts = BTreeMap::new();
+        for key in std::mem::take(&mut self.tokens.unchecked) {
+            let Some(token) = self.open.get(&key).and_then(|open| open.task.token) else {
+                continue;
+            };
+            let is_replaced = match verdicts.get(&token.key()) {
+                Some(verdict) => *verdict,
+                None => self.is_replaced(token)?,
+            };
+            verdicts.insert(token.key(), is_replaced);
+            if is_replaced {
+                self.cancel(key);
+            }
+        }
+        let is_wanted = self.tokens.wants_probe && !self.preparation.has_probed;
+        if is_wanted
+            && self.preparation.bar.is_none()
+            && self.can_link()
+            && !self.flights.has_probe()
+        {
+            self.probe(Purpose::Probes);
+        }
+        Ok(())
+    }
+
+    /// The partner may hand over an order of a token whose link this wallet has yet to read. No link
+    /// of this wallet's can be saved before it has.
+    fn is_replaced(&self, token: SeriesId) -> io::Result<bool> {
+        let is_read = self.cache.record(token.key())?.is_some();
+        Ok(within(&self.tokens.changes, token.key_prefix()).any(|key| key != token.key())
+            || self.doubt_about_token(token).is_some()
+            || (is_read && self.cache.newest_in_series(token)? != Some(token.key())))
+    }
+}
