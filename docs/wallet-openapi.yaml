@@ -476,6 +476,7 @@ components:
           description: When the order was first made. A resend must keep it. Needed where history is gone, and in the next head.
         kind: { $ref: "#/components/schemas/Kind", description: Needed only in a batch. }
         ordered_by: { type: string, description: "Only from the partner: the link that made the customer's token which ordered this." }
+        ordered_from: { $ref: "#/components/schemas/Address", description: "Only from the partner: the address that the account has there." }
         bulk: { type: boolean, description: "Only for a withdrawal: it may share a list, and so a transfer, with others." }
         asset: { $ref: "#/components/schemas/Asset" }
         price: { $ref: "#/components/schemas/Price", description: Only for an offer. }

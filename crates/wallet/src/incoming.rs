@@ -44,7 +44,7 @@ pub struct Account {
     pub since: u64,
     pub sealing: Sealing,
     former_since: u64,
-    lists_formers: bool,
+    pub formers: Vec<Address>,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
     tallies: tokio::sync::Mutex<HashMap<Address, surplus::Tally>>,
@@ -64,7 +64,7 @@ impl Account {
                 plain_through: None,
             },
             former_since,
-            lists_formers: !formers.is_empty(),
+            formers: formers.clone(),
             second_opinions: (Instant::now(), 0).into(),
             tallies: Default::default(),
         }
@@ -126,7 +126,7 @@ impl<'a> Feed<'a> {
         let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
         let party = part.of(address);
         let expects_no_formers =
-            !account.lists_formers && service.core.members.verifier.has_only_links_from(1);
+            account.formers.is_empty() && service.core.members.verifier.has_only_links_from(1);
         let (mut ends, late_sweep) = loop {
             let look = service.core.inspect(move |it| {
                 (it.formers(address).map(|ends| (ends, it.late_sweep(address))), it.bar_of(address))

@@ -7,6 +7,7 @@ mod deposits;
 mod desk;
 pub mod feeds;
 pub mod firm;
+mod former_owners;
 mod formers;
 mod hand_overs;
 mod incoming;

@@ -78,15 +78,21 @@ impl<R: Rows> Engine<R> {
         Ok(pending.or(self.cache.record(key)?.and_then(|record| record.id)))
     }
 
-    /// The oldest ids with no known ending. Each order is from its account's present address.
+    /// The oldest ids with no known ending. Each order is from its account's present address, and is
+    /// marked as cancelled if it is void there.
     pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
         self.open_tasks_of(|_| true).take(limit).collect()
     }
 
     fn open_tasks_of(&self, counts: impl Fn(&Order) -> bool) -> impl Iterator<Item = Task> {
         let counts = move |key: &IdHash| self.open[key].task.order.as_ref().is_none_or(&counts);
-        let task =
-            |key| Task { order: self.report_open(key).order, ..self.open[&key].task.clone() };
+        let task = |key| {
+            let task = &self.open[&key].task;
+            let is_void =
+                task.order.as_ref().is_some_and(|it| it.is_void_at(self.present(it.from)));
+            let verdict = task.verdict.or(is_void.then_some(Unpaid::Cancelled));
+            Task { order: self.report_open(key).order, verdict, ..task.clone() }
+        };
         self.open_in_order().into_iter().filter(counts).map(task)
     }
 

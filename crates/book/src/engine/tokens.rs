@@ -98,6 +98,10 @@ impl<R: Rows> Engine<R> {
         if !self.knows_all() || self.is_settled() {
             return Ok(());
         }
+        if !self.tokens.unchecked.is_empty() {
+            // The search for a series' newest id sees only what has been written.
+            self.write(false)?;
+        }
         let mut verdicts = BTreeMap::new();
         for key in std::mem::take(&mut self.tokens.unchecked) {
             let Some(token) = self.open.get(&key).and_then(|open| open.task.token) else {

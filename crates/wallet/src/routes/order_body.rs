@@ -58,6 +58,8 @@ pub struct OrderBody {
     bulk: Option<bool>,
     /// From the partner: the id of the link that made the customer's token which ordered this.
     ordered_by: Option<String>,
+    /// From the partner, for an order that a change of address voids: the account's address there.
+    ordered_from: Option<Address>,
     /// For an id that the wallet has, in an asset that this head lacks: a manifest that names it.
     #[serde(skip)]
     naming: Option<Arc<Manifest>>,
@@ -206,7 +208,14 @@ impl ServiceState {
         });
         let token = self.sub_accounts.origin(grant).map(|made| made.id()).or(handed.transpose()?);
         let pays_owner = kind == Kind::Withdrawal && body.to.is_none();
-        let action = if pays_owner { Action::PayOwner(order) } else { Action::Pay(order) };
+        let voids = |from: &Address| Order { from: *from, ..order.clone() }.is_void_at(order.from);
+        let action = match body.ordered_from.filter(voids) {
+            Some(former) => {
+                self.require_former(grant, former, order.from).map(|()| Action::Cancel)?
+            }
+            None if pays_owner => Action::PayOwner(order),
+            None => Action::Pay(order),
+        };
         let created_at_ms = body.created_at.map(|time| time.0);
         Ok(Request {
             id: body.id.0,
@@ -217,6 +226,16 @@ impl ServiceState {
             token,
             only_asks: false,
         })
+    }
+
+    fn require_former(&self, grant: &Grant, former: Address, present: Address) -> Result<()> {
+        let lists_it = |name: &String| self.accounts[name].formers.contains(&former.account());
+        match grant.accounts().is_none() && self.name_of(present).is_some_and(lists_it) {
+            true => Ok(()),
+            false => Err(bad(
+                "`ordered_from` is no address of that account: list the same in both wallets",
+            )),
+        }
     }
 
     fn spending(
@@ -332,6 +351,9 @@ impl ServiceState {
             created_at: task.created_at_ms.map(Time),
             bulk: task.is_bulk.then_some(true),
             ordered_by: task.token.map(SeriesId::text),
+            ordered_from: (made.is_some()
+                || (output.to_main_ledger && output.address.owner == from.owner))
+                .then_some(*from),
             naming: None,
         };
         (PATHS.iter().find(|it| it.0 == kind).expect("each kind has a path").1, body)

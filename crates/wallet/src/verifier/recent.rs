@@ -28,6 +28,9 @@ impl Round {
 #[derive(Default)]
 pub struct Recent(Mutex<Kept>);
 
+/// The last round that is being fetched, and a lock that is held until then.
+type Fetch = (u64, Weak<RwLock<()>>);
+
 #[derive(Default)]
 struct Kept {
     /// Each with the count of uses at its last.
@@ -35,8 +38,8 @@ struct Kept {
     by_use: BTreeMap<u64, u64>,
     uses: u64,
     size: usize,
-    /// By member's URL and first round: the last that is being fetched, and a lock held until then.
-    fetches: BTreeMap<(String, u64), (u64, Weak<RwLock<()>>)>,
+    /// By member's URL and first round.
+    fetches: BTreeMap<(String, u64), Fetch>,
 }
 
 impl Kept {

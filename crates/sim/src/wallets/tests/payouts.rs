@@ -52,3 +52,19 @@ fn a_withdrawal_is_not_final_because_a_rival_chains_is_paid_under_its_number() {
     let is_unpaid = |it: &Reply| is_saved(it) && !it.as_ref().unwrap().state.is_final();
     assert_needs("wallet-believes-any-chains-payouts", Promise::W2, story, is_unpaid);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a gap hides another chain")]
+fn a_withdrawal_is_not_final_because_a_gap_leads_to_a_rival_chain() {
+    let (mut world, mut rival) = (trunk(1).unwrap(), rival(1).unwrap());
+    world.wallets[0].has_heard_lies = true;
+    assert!(is_saved(&world.withdraw(0, "second").unwrap()));
+    rival.gone_through = rival.saved();
+    world.head = rival;
+    // The simulator's own checks may stop at the false report, which is read here in any case.
+    let _ = world.wait(3);
+    assert!(world.engine(0).summary().gone_until_ms.is_some());
+    let look = Request::new("second".into(), Action::Look);
+    let report = world.engine(0).request(look).unwrap().unwrap();
+    assert!(!report.state.is_final(), "known issue: a gap hides another chain");
+}
