@@ -9,19 +9,16 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_files::{Draft, Readers, Replaces, create_folder};
-use headwater_format::encode;
+use headwater_format::{decode, encode};
 use headwater_ledger::{Archive, Config, Ledger, Rows};
 use tokio::sync::watch;
 
 use crate::ServerOptions;
-use crate::journal::HEADER_BYTES;
-use crate::record::Replayed;
+use crate::journal::{HEADER_BYTES, Journal};
+use crate::record::{Record, Replayed};
 use crate::tables::{Tables, is_from_the_disk, look_up};
 
 pub(crate) const FOLDER: &str = "headwater-cache";
-/// Endings of that folder's name, while it is set aside.
-const DAMAGED: &str = "damaged";
-const HALF_DONE: &str = "half-done";
 const SNAPSHOT_FILE: &str = "snapshot";
 /// Keys the snapshot's checksum. Change it in a release that encodes the ledger's memory or rows otherwise.
 const LAYOUT: &str = "headwater ledger cache 2";
@@ -63,7 +60,7 @@ impl Cache {
     }
 
     /// None if all of the journal must be replayed. The cache is then empty.
-    pub fn load(&mut self) -> Result<Option<Replayed>> {
+    pub fn load(&mut self, journal: &mut Journal) -> Result<Option<Replayed>> {
         if !self.folder.try_exists()? {
             return Ok(None);
         }
@@ -80,26 +77,19 @@ impl Cache {
         {
             return Err(error);
         }
+        // Until the journal has proved whole, the cache may have the only copy of some blocks.
+        let newest = self.tables().ok().and_then(|tables| tables.newest_readable_block());
+        ensure!(newest < Some(highest_block(journal)?), OtherJournal);
         tracing::warn!("{} is made again from the journal: {error:#}", self.folder.display());
         self.tables = None;
         self.errors.send_replace(None);
-        // If an earlier one is still aside, this one is only what a replay left half done.
-        let is_half_done = self.folder.with_extension(DAMAGED).try_exists()?;
-        let ending = if is_half_done { HALF_DONE } else { DAMAGED };
-        self.remove_aside(ending)?;
-        fs::rename(&self.folder, self.folder.with_extension(ending))?;
+        // First, or a crash could leave it beside half of its tables.
+        let snapshot = self.folder.join(SNAPSHOT_FILE);
+        if snapshot.try_exists()? {
+            headwater_files::remove(&snapshot)?;
+        }
+        fs::remove_dir_all(&self.folder)?;
         Ok(None)
-    }
-
-    /// Call it once the journal has proved whole. Until then a damaged cache may have the only copy
-    /// of some blocks.
-    pub fn remove_replaced(&self) -> io::Result<()> {
-        [HALF_DONE, DAMAGED].into_iter().try_for_each(|ending| self.remove_aside(ending))
-    }
-
-    fn remove_aside(&self, ending: &str) -> io::Result<()> {
-        let aside = self.folder.with_extension(ending);
-        if aside.try_exists()? { fs::remove_dir_all(aside) } else { Ok(()) }
     }
 
     pub fn check_workers(&self) {
@@ -165,6 +155,21 @@ impl Cache {
     pub fn is_due(&self, journal_bytes: u64, least_bytes: u64) -> bool {
         journal_bytes - self.position >= least_bytes.max(self.snapshot_bytes / 8)
     }
+}
+
+/// Reads all of the journal, and fails if it is damaged.
+fn highest_block(journal: &mut Journal) -> Result<u64> {
+    let (mut height, mut highest) = (0u64, 0);
+    journal.replay(HEADER_BYTES, |record, _| {
+        height = match decode(record)? {
+            Record::Mined { .. } => height + 1,
+            Record::RolledBack(it) => height.saturating_sub(it.depth) + it.fork.len() as u64,
+            _ => height,
+        };
+        highest = height.max(highest);
+        Ok(())
+    })?;
+    Ok(highest)
 }
 
 /// The system's error, unless it only says that a file is missing or of another kind.

@@ -214,8 +214,8 @@ async fn tagged_deposits(
     State(app): Shared,
     Path((from, tag)): Path<(Address, PublicKey)>,
 ) -> Reply {
-    let find = move |ledger: &Ledger| ledger.tagged_deposits(&from, tag);
-    offload(&app, &app.audit_threads, move |app| json(app.service.read(find)?)).await
+    offload(&app, &app.audit_threads, move |app| json(app.service.tagged_deposits((from, tag))?))
+        .await
 }
 
 async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use headwater_format::{
-    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, Unit, ViewQuery, encode,
+    Address, BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, PublicKey, Transfer, Unit,
+    ViewQuery, encode,
 };
 use headwater_ledger::{
     Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
@@ -105,9 +107,22 @@ impl Service {
     }
 
     pub fn read<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, Failure> {
-        let durable = self.durable.read();
-        let answer = look_up(|| query(&durable.ledger)).map_err(Failure::Unread)?;
+        self.read_unlocked(|| query(&self.durable.read().ledger))
+    }
+
+    /// Takes no lock of its own.
+    fn read_unlocked<T>(&self, query: impl FnOnce() -> T) -> Result<T, Failure> {
+        let answer = look_up(query).map_err(Failure::Unread)?;
         self.check_disk().map(|()| answer)
+    }
+
+    /// On the chain, or on their way there.
+    pub fn tagged_deposits(
+        &self,
+        tag: (Address, PublicKey),
+    ) -> Result<Vec<Arc<Transfer>>, Failure> {
+        let (old, recent) = self.read(|it| (it.old_blocks(), it.recent_tagged_deposits(tag)))?;
+        self.read_unlocked(|| [old.tagged_deposits(tag), recent].concat())
     }
 
     /// Lets go of what is final, and spares the next start the journal so far, if enough has been
@@ -187,10 +202,18 @@ impl Service {
     /// Not synced: the next block's sync covers it, and until then it is only queued.
     pub fn admit(&self, verified: Verified) -> Result<Result<Offered, OfferError>, Failure> {
         let record = encode(&Record::Offered(verified.transfer().clone()));
-        let Durable { ledger, journal, .. } = &mut *self.durable.write();
-        self.check_disk()?;
+        let (mut durable, twins) = loop {
+            let (tags, old) =
+                self.read(|ledger| (ledger.tags_of(&verified), ledger.old_blocks()))?;
+            let twins = self.read_unlocked(|| old.possible_twins(&tags))?;
+            let durable = self.durable.write();
+            if durable.ledger.has_all_after(&old) && durable.ledger.tags_of(&verified) == tags {
+                break (durable, twins);
+            }
+        };
+        let Durable { ledger, journal, .. } = &mut *durable;
         let turned_away_fee = ledger.turned_away_fee();
-        let is_unused = look_up(|| ledger.check_tag(&verified)).map_err(Failure::Unread)?;
+        let is_unused = self.read_unlocked(|| ledger.check_tag(&verified, &twins))?;
         let outcome = is_unused.and_then(|()| ledger.admit(verified));
         self.check_disk()?;
         if outcome == Ok(Offered::Queued) || ledger.turned_away_fee() != turned_away_fee {

@@ -22,7 +22,7 @@ pub(crate) fn restore(options: &ServerOptions, cache: &mut Cache) -> Result<(Rep
         Journal::create(&path, &encode(&created))?;
     }
     let mut journal = Journal::lock(&path)?;
-    let mut replayed = cache.load()?;
+    let mut replayed = cache.load(&mut journal)?;
     let ahead = look_up(|| replayed.as_ref()?.ledger.archived_ahead())?;
     let has_caught_up = |ledger: &Ledger| ahead.is_none_or(|block| ledger.has_final(block));
     journal.replay(cache.position, |record, synced| {
@@ -37,7 +37,6 @@ pub(crate) fn restore(options: &ServerOptions, cache: &mut Cache) -> Result<(Rep
     })?;
     let mut replayed = replayed.context("it has no records")?;
     ensure!(look_up(|| has_caught_up(&replayed.ledger))?, OtherJournal);
-    cache.remove_replaced()?;
     replayed.note_leases();
     let id = replayed.ledger.id();
     ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");

@@ -48,6 +48,11 @@ impl Tables {
         rows.into_iter().try_for_each(|(shelf, rows)| self.of(shelf).ingest(rows))
     }
 
+    /// Its height. For tables that may be damaged, which then tell nothing.
+    pub fn newest_readable_block(&self) -> Option<u64> {
+        Some(u64::from_be_bytes(self.blocks.last_key().ok()??.try_into().ok()?))
+    }
+
     /// Stops the ledger if merging has met damage.
     pub fn check_workers(&self) {
         if let Err(error) = self.index.check_workers() {

@@ -572,7 +572,6 @@ async fn a_table_of_blocks_that_is_older_than_the_snapshot_or_lost_is_made_again
     ledger.stop().await;
     fs::remove_file(table.join("current")).unwrap();
     assert_eq!(start(options).await.client.blocks(0).await.unwrap(), blocks);
-    assert!(!folder.path().join("headwater-cache.damaged").exists());
 }
 
 #[tokio::test]
@@ -583,6 +582,10 @@ async fn tables_that_are_newer_than_the_journal_and_the_snapshot_are_refused() {
     let old = ["journal", "headwater-cache/snapshot"].map(|it| backup_of(folder.path().join(it)));
     grow(&options).await;
     old.into_iter().for_each(|put_back| put_back());
+    for _ in 0..2 {
+        assert!(refusal_to_start(options.clone()).await.contains("older than the folder"));
+    }
+    fs::remove_file(folder.path().join("headwater-cache/snapshot")).unwrap();
     for _ in 0..2 {
         assert!(refusal_to_start(options.clone()).await.contains("older than the folder"));
     }

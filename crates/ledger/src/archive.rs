@@ -82,7 +82,7 @@ impl Retired {
     }
 
     /// For a row that must be there.
-    fn require<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
+    pub fn require<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
         let found = self.get(key);
         if found.is_none() {
             self.archive.as_ref()?.report_missing();

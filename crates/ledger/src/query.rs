@@ -1,14 +1,13 @@
 //! Reading the ledger: a subscriber's view, and look-ups for wallets and auditors.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, FuelEntry,
-    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Operation, Phase, PublicKey,
-    Transfer, TransferId, ViewQuery,
+    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Phase, PublicKey, TransferId,
+    ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
@@ -277,29 +276,6 @@ impl Ledger {
             height: record.state_height,
             is_final: self.is_final(record.state_height),
         })
-    }
-
-    /// The deposits, on the chain or on their way there, that `from` has signed, that would be refunded
-    /// to it or to its owner, and whose last witness is `tag`.
-    pub fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Vec<Arc<Transfer>> {
-        let ids = (tag, DepositId::default())..=(tag, TransferId([u8::MAX; 32]));
-        let recent = self.state.tagged_deposits.range(ids).map(|(_, id)| *id);
-        let ids: BTreeSet<_> = recent.chain(self.retired.tagged(tag)).collect();
-        let made = ids.iter().filter_map(|id| {
-            let block = self.block(self.transfer_height(id)?)?;
-            Some(block.transactions.iter().find(|included| included.id == *id)?.transfer.clone())
-        });
-        let made: Vec<_> = made.collect();
-        let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
-        let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
-        let refunds = [*from, Address::owner_only(from.owner)];
-        let is_wanted = |transfer: &&Arc<Transfer>| {
-            let operation = transfer.body.operation.as_deref();
-            transfer.witnesses.last().is_some_and(|last| last.key == tag)
-                && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
-                && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
-        };
-        made.iter().chain(queued).chain(returning).filter(is_wanted).cloned().collect()
     }
 
     pub fn queued(&self) -> usize {

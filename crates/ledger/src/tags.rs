@@ -1,30 +1,119 @@
 //! A deposit's tag is a last witness that spends nothing. It stands for the id that its payer chose.
 
-use headwater_format::{Operation, Transfer};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use crate::{DepositState, Ledger, OfferError, Verified};
+use headwater_format::{Address, DepositId, Operation, PublicKey, Transfer, TransferId};
+
+use crate::archive::{Key, Retired};
+use crate::state::DepositRecord;
+use crate::{Block, DepositState, Ledger, OfferError, Verified};
+
+/// A payer, and its tag.
+type Tag = (Address, PublicKey);
+
+/// Whether it is a deposit that the payer has signed, that would be refunded to it or to its owner,
+/// and whose last witness is the tag.
+fn is_tagged(transfer: &Transfer, (from, tag): Tag) -> bool {
+    let (refunds, operation) =
+        ([from, Address::owner_only(from.owner)], transfer.body.operation.as_deref());
+    transfer.witnesses.last().is_some_and(|last| last.key == tag)
+        && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
+        && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
+}
+
+fn tagged_in(blocks: impl Iterator<Item = Arc<Block>>, tag: Tag) -> Vec<Arc<Transfer>> {
+    let mut by_id = BTreeMap::new();
+    for block in blocks {
+        let wanted = block.transactions.iter().filter(|it| is_tagged(&it.transfer, tag));
+        by_id.extend(wanted.map(|included| (included.id, included.transfer.clone())));
+    }
+    by_id.into_values().collect()
+}
+
+/// The blocks that had left memory at one moment. A tag may be in any number of them, so a server
+/// reads them with no lock held.
+pub struct OldBlocks(Retired);
+
+impl OldBlocks {
+    pub fn tagged_deposits(&self, tag: Tag) -> Vec<Arc<Transfer>> {
+        let ids = self.0.tagged(tag.1).into_iter();
+        let heights: BTreeSet<u64> =
+            ids.filter_map(|id| self.0.require(Key::TransferHeight(id))).collect();
+        // The archive may have later ones already, which are in memory too.
+        tagged_in(
+            heights.range(..self.0.blocks).filter_map(|&height| self.0.require(Key::Block(height))),
+            tag,
+        )
+    }
+
+    /// Those under any of the tags, but for the ones that it knows to have been refunded.
+    pub fn possible_twins(&self, tags: &[Tag]) -> Vec<Arc<Transfer>> {
+        let is_refunded = |deposit: &Transfer| {
+            let record = self.0.get::<DepositRecord>(Key::Deposit(deposit.id()));
+            matches!(
+                record.map(|it| it.state),
+                Some(DepositState::Recovered | DepositState::Refunded { .. })
+            )
+        };
+        tags.iter()
+            .flat_map(|tag| self.tagged_deposits(*tag))
+            .filter(|it| !is_refunded(it))
+            .collect()
+    }
+}
 
 impl Ledger {
-    /// Refuses a deposit that could be credited beside another of its payer's with the same tag,
-    /// or beside one that its offer names by a former address and its tag.
-    ///
-    /// It is for new offers only. A journal may have two such from before this rule, and a rollback
-    /// brings back only what has passed here.
-    pub fn check_tag(&self, verified: &Verified) -> Result<(), OfferError> {
+    pub fn old_blocks(&self) -> OldBlocks {
+        OldBlocks(self.retired.clone())
+    }
+
+    /// If not, more have left memory since, and the caller must read them again.
+    pub fn has_all_after(&self, old: &OldBlocks) -> bool {
+        self.retired.blocks == old.0.blocks
+    }
+
+    /// Those that [`Self::old_blocks`] lacks: in later blocks, or on their way there.
+    pub fn recent_tagged_deposits(&self, tag: Tag) -> Vec<Arc<Transfer>> {
+        let ids = (tag.1, DepositId::default())..=(tag.1, TransferId([u8::MAX; 32]));
+        let ids = self.state.tagged_deposits.range(ids);
+        let heights: BTreeSet<_> =
+            ids.filter_map(|(_, id)| self.state.transfer_heights.get(id)).collect();
+        let mut found = tagged_in(heights.into_iter().filter_map(|it| self.block(*it)), tag);
+        let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
+        let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
+        found.extend(queued.chain(returning).filter(|it| is_tagged(it, tag)).cloned());
+        found
+    }
+
+    /// Those that [`Self::check_tag`] looks under. Empty unless it is a new deposit with a tag.
+    pub fn tags_of(&self, verified: &Verified) -> Vec<Tag> {
         let (candidate, inputs) = (&verified.0, &verified.transfer().body.inputs);
         let (Some(Operation::Deposit(terms)), Some(tag)) =
             (candidate.operation(), candidate.transfer.witnesses.last())
         else {
-            return Ok(());
+            return Vec::new();
         };
         let mut spent = inputs.iter().map(|id| self.state.entries.get(id));
         // With an input gone, it is in a block already, or is refused for that.
         if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag.key))) {
-            return Ok(());
+            return Vec::new();
         }
+        candidate.former_tags.iter().copied().chain([(terms.refund, tag.key)]).collect()
+    }
+
+    /// Refuses a deposit that could be credited beside another of its payer's with the same tag,
+    /// or beside one that its offer names by a former address and its tag. `old` must come from
+    /// [`OldBlocks::possible_twins`].
+    ///
+    /// It is for new offers only. A journal may have two such from before this rule, and a rollback
+    /// brings back only what has passed here.
+    pub fn check_tag(&self, verified: &Verified, old: &[Arc<Transfer>]) -> Result<(), OfferError> {
+        let inputs = &verified.transfer().body.inputs;
         let excludes = |other: &Transfer| other.body.inputs.iter().any(|id| inputs.contains(id));
-        let tags = candidate.former_tags.iter().copied().chain([(terms.refund, tag.key)]);
-        let mut tagged = tags.flat_map(|(payer, tag)| self.tagged_deposits(&payer, tag));
+        let recent =
+            self.tags_of(verified).into_iter().flat_map(|it| self.recent_tagged_deposits(it));
+        let mut tagged = old.iter().cloned().chain(recent);
         let twin = tagged.find(|other| !excludes(other) && self.may_be_credited(other));
         twin.map_or(Ok(()), |twin| Err(OfferError::TagUsed { by: twin.id() }))
     }

@@ -160,6 +160,11 @@ impl Table {
         Ok(self.table.get(key).map_err(|it| self.noted(it))?.map(|value| value.to_vec()))
     }
 
+    pub fn last_key(&self) -> io::Result<Option<Vec<u8>>> {
+        let key = self.table.last_key_value().map(|row| row.key()).transpose();
+        Ok(key.map_err(|error| self.noted(error))?.map(|key| key.to_vec()))
+    }
+
     /// Visits rows in order, until `visit` returns false.
     pub fn scan<'a>(
         &self,

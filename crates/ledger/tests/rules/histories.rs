@@ -197,7 +197,12 @@ proptest! {
         for transfer in whole.transfers {
             let (id, tag) = (transfer.id(), transfer.witnesses.last().unwrap().key);
             if let Some(Operation::Deposit(terms)) = transfer.body.operation.as_deref() {
-                let tagged = |ledger: &Ledger| ledger.tagged_deposits(&terms.refund, tag);
+                let tagged = |ledger: &Ledger| {
+let tag = (terms.refund, tag);
+let mut all = [ledger.old_blocks().tagged_deposits(tag), ledger.recent_tagged_deposits(tag)].concat();
+all.sort_by_key(|deposit| deposit.id());
+all
+};
                 prop_assert_eq!(tagged(kept), tagged(lean));
             }
             prop_assert_eq!(kept.transfer(&id), lean.transfer(&id));

@@ -12,6 +12,7 @@ mod lists;
 mod queue;
 mod rivals;
 mod rollbacks;
+mod tags;
 mod views;
 mod window;
 mod world;

@@ -1,0 +1,54 @@
+//! What a look-up by tag reads.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use headwater_format::Address;
+use headwater_ledger::{Archive, Rows, Shelf};
+
+use crate::world::World;
+
+#[derive(Debug)]
+struct Counting {
+    rows: Rows,
+    block_reads: AtomicUsize,
+}
+
+impl Archive for Counting {
+    fn get(&self, shelf: Shelf, key: &[u8]) -> Option<Vec<u8>> {
+        self.block_reads.fetch_add(usize::from(shelf == Shelf::Blocks), Relaxed);
+        self.rows[&shelf].get(key).cloned()
+    }
+
+    fn scan(
+        &self,
+        shelf: Shelf,
+        keys: RangeInclusive<&[u8]>,
+        visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) {
+        self.rows[&shelf].range(keys.start().to_vec()..=keys.end().to_vec()).all(|it| visit(it.1));
+    }
+
+    fn report_missing(&self) {
+        panic!("a row is missing");
+    }
+}
+
+#[test]
+fn an_old_block_is_read_once_for_all_its_deposits_and_without_the_ledger() {
+    let mut world = World::new();
+    (0..20).for_each(|_| _ = world.bid(1, world.head.deposit(0, 5, 100)).unwrap());
+    let tag = world.ledger.mine().transactions[0].transfer.witnesses[0].key;
+    world.mine(30);
+    let (retirement, rows) = world.ledger.plan_retirement();
+    let archive = Arc::new(Counting { rows, block_reads: 0.into() });
+    world.ledger.retire(retirement, archive.clone());
+
+    let (old, tag) = (world.ledger.old_blocks(), (Address::owner_only(tag), tag));
+    assert_eq!(world.ledger.recent_tagged_deposits(tag), []);
+    drop(world);
+    assert_eq!(archive.block_reads.load(Relaxed), 0);
+    old.tagged_deposits(tag);
+    assert_eq!(archive.block_reads.load(Relaxed), 1);
+}
