@@ -14,6 +14,7 @@ A node keeps a checkpoint in place of the rounds that expire. Its store lost the
 - The node keeps the checkpoint during the upload. Otherwise a head with steady withdrawals could replace it faster than a slow link takes it.
 - Each piece is an object, so memory does not grow with the state.
 - A store that an earlier release has cut gets its checkpoint at the first audit.
+- `claim` reads from the last gap on. A model tester found that the first fix refused a store which had lost a part from before its checkpoint.
 - Only `claim` uses it, as the ledger checks each page. `wallet move` reads balances that no root covers, and an archive may be another firm's.
 
 A node on a new disk does not fetch it by itself: someone runs `claim --all`.

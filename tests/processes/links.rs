@@ -151,18 +151,22 @@ async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
     let small = net.prepare(member(1), Output::new(1, address)).await.unwrap();
     let (mut sender, mut receiver) = client.stream().await.unwrap();
     sender.submit(&transfers).await.unwrap();
-    let mut count = async |is_wanted: fn(&Answer) -> bool| {
-        let mut found = 0;
-        while found < TRANSFERS {
+    // On a slow machine, the first is saved before the last is pending.
+    let mut latest = std::collections::BTreeMap::new();
+    let mut until_all = async |is_wanted: fn(&Answer) -> bool| {
+        while (latest.values().filter(|answer| is_wanted(answer)).count() as u64) < TRANSFERS {
             let ServerFrame::Answers(answers) = receiver.next().await.unwrap() else { panic!() };
-            found += answers.iter().filter(|(_, answer)| is_wanted(answer)).count() as u64;
+            for (tag, answer) in answers {
+                assert!(matches!(answer, Answer::Pending | Answer::Saved { .. }), "{answer:?}");
+                latest.insert(tag, answer);
+            }
         }
     };
     let recovery = async {
-        count(|answer| *answer == Answer::Pending).await;
+        until_all(|_| true).await;
         reset.send_replace(());
         // With work of its own, the other member looks for silence four times as often.
-        let saved = count(|answer| matches!(answer, Answer::Saved { .. }));
+        let saved = until_all(|answer| matches!(answer, Answer::Saved { .. }));
         tokio::join!(net.save(member(1), &small), saved).0.unwrap();
     };
     timeout(HANG_UP_PATIENCE, recovery).await.expect("it stalled for good");

@@ -31,6 +31,15 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: &Path) -> Result<Self> {
+        Self::open_with(folder, false)
+    }
+
+    /// Leaves out all files before its last gap, for a reader that has another way to their state.
+    pub fn open_after_gaps(folder: &Path) -> Result<Self> {
+        Self::open_with(folder, true)
+    }
+
+    fn open_with(folder: &Path, skips_gaps: bool) -> Result<Self> {
         let name = folder.display();
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
@@ -47,6 +56,9 @@ impl Archive {
         found.sort_by_key(|(rounds, _)| (rounds.start, rounds.end));
         let (mut files, mut twins) = (Vec::<(Range<u64>, String)>::new(), Vec::new());
         for (rounds, file) in found {
+            if skips_gaps && files.last().is_some_and(|(before, _)| before.end < rounds.start) {
+                files.clear();
+            }
             let end = files.last().map_or(rounds.start, |(before, _)| before.end);
             ensure!(
                 rounds.start <= end,

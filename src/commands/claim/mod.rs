@@ -58,7 +58,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn claim(args: Args, out: Output) -> Result<()> {
     let (payer, ledger) = (read_key(&args.key)?, args.ledger.client()?);
-    let archive = args.archive.as_deref().map(Archive::open).transpose()?;
+    let archive = args.archive.as_deref().map(Archive::open_after_gaps).transpose()?;
     let manifest = match (&args.manifest, &archive, &args.data) {
         (Some(path), ..) => read_manifest(path)?,
         (_, Some(archive), _) => archive.manifest().clone(),

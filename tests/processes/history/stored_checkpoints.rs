@@ -32,6 +32,8 @@ async fn a_store_with_a_limit_on_age_pays_outside_owners_with_no_disk() {
     stores::exit_on(&pair.net, &last);
     fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
 
+    // A stray old part, with a gap after it, is not needed and must not be in the way.
+    fs::write(stored.join(format!("{0:012}-{0:012}-0-3-{0:016}.part", 1)), "old").unwrap();
     let ledger = format!("--ledger {}", pair.net.plan().ledger_url());
     let paid = || run(&kept, &format!("balance --on-ledger {owner} {ledger}"))["amount"].clone();
     assert_eq!(paid(), "0");

@@ -22,6 +22,7 @@ enum Kind {
     Offered,
     Returned,
     Closing,
+    PaidOut,
 }
 
 #[derive(Debug, Deserialize)]
@@ -92,10 +93,15 @@ impl Statement<'_> {
 
     fn check(&self, csv: impl Read) -> Result<usize> {
         let (mut due, mut balance, mut is_closed) = (self.lines(), 0, false);
-        let count = due.len();
+        let (count, mut paid_out) = (due.len(), 0);
         let number = |text: &str| text.replace('.', "").parse::<i64>();
         for row in csv::Reader::from_reader(csv).deserialize() {
             let row: Row = row?;
+            if row.kind == Kind::PaidOut {
+                ensure!(is_closed, "{row:?} comes before the closing balance");
+                paid_out -= number(&row.amount)?;
+                continue;
+            }
             if let Some(line) = due.remove(&(row.id, row.kind)) {
                 let is_as_ordered = (row.snapshot, number(&row.amount)?)
                     == (line.snapshot, line.amount)
@@ -116,6 +122,8 @@ impl Statement<'_> {
         ensure!(due.is_empty(), "it lacks {} lines, from order {first} on", due.len());
         let held = self.books.total(self.orders.accounts[self.firm], self.asset, self.has_settled);
         ensure!(i128::from(balance) == held, "it closes with {balance}, and the firm has {held}");
+        let payout = if self.has_settled { balance } else { 0 };
+        ensure!(paid_out == payout, "it shows a payout of {paid_out}, and {payout} was due");
         Ok(count)
     }
 
