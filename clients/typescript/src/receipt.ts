@@ -134,8 +134,8 @@ function savers(
       return covers && signsHold(signature, card.keys.head, certified.head, digest);
     });
   // A version 1 header's receipt has the newest holds.
-  const later = isV1(certified) ? [manifest, ...(manifest.earlier ?? [])].find(areBy) : undefined;
-  if (later !== undefined) return later;
+  const held = isV1(certified) ? [manifest, ...(manifest.earlier ?? [])].find(areBy) : undefined;
+  if (held !== undefined) return held;
   // The last snapshots of one manifest may be held by the members of the next.
   if (isChanging(certified) && next !== undefined && areBy(next)) return next;
   ensure(areBy(signers), "Holds", "not every member has a valid hold for that snapshot");
