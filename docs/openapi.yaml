@@ -1396,7 +1396,13 @@ components:
               can_withdraw: { type: boolean }
               records_left: { $ref: "#/components/schemas/Count" }
         open_transfers: { $ref: "#/components/schemas/Count" }
-        exit_amount: { $ref: "#/components/schemas/Amount", description: "Not known, and 0, while `certified` is null and the head has not paid." }
+        exit_amount: { $ref: "#/components/schemas/Amount", description: "Not known, and 0, while `exit_snapshot` is null." }
+        exit_snapshot:
+          description: The snapshot that `exit_amount` goes by. For a firm that has left, its last as a member.
+          oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }]
+        membership:
+          description: Whether this node's firm is one of the head's members now.
+          enum: [joining, member, left]
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
@@ -1523,6 +1529,10 @@ components:
         offers_fail:
           type: boolean
           description: The ledger shows its blocks, but this node's transactions do not get through to it.
+        closed_on:
+          description: After a close, the snapshot that the ledger would pay by, or has.
+          oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }]
+        is_close_stale: { type: boolean, description: "This member has a better certificate than that one." }
         paid_height: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
     Recent:
       description: This member's own clients' transfers, over the last 5 to 10 seconds.

@@ -40,6 +40,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         ("condition", condition(node)),
     ];
     rows.extend(node.who_closed().into_iter().map(|sentence| ("", sentence)));
+    rows.extend(node.close_in_words().map(|sentence| ("", sentence)));
     let alarms = node.alarms().into_iter().filter(|alarm| alarm.tone == Tone::Bad);
     rows.extend(alarms.map(|it| ("ALARM", format!("{}. {}", it.brief, it.advice))));
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
@@ -76,20 +77,29 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         let full = history.days_until_full.map(|days| format!(", full in {days:.1} days"));
         ("disk", format!("{free:.1} GiB free of {size:.1}{}", full.unwrap_or_default()))
     }));
-    let pages = status.fanout_pages;
-    let payout = status.known_exit_amount().map_or(
-        "not known: it has no certificate yet".into(),
-        |amount| {
-            let amount = Sum::list(amount, &status.other_exit_amounts());
-            format!("{amount} to this member's funds key; pages for other owners: {pages}")
-        },
-    );
-    rows.push((if node.has_paid() { "paid out" } else { "on exit" }, payout));
+    rows.push(payout(status));
     rows
+}
+
+fn payout(status: &Status) -> Row {
+    let amount = status.known_exit_amount().map(|it| Sum::list(it, &status.other_exit_amounts()));
+    let basis = status.exit_snapshot.map(|it| format!(", by snapshot {it}")).unwrap_or_default();
+    if status.is_outside_owner() {
+        let amount = amount.map_or("not known".into(), |it| format!("{it} on leaving{basis}"));
+        return ("owned", format!("{amount}; it is an outside owner now, so ask a member"));
+    }
+    let pages = status.fanout_pages;
+    let text = amount.map_or("not known: it has no certificate yet".into(), |amount| {
+        format!("{amount} to this member's funds key{basis}; pages for other owners: {pages}")
+    });
+    (if status.has_paid() { "paid out" } else { "on exit" }, text)
 }
 
 fn condition(node: &NodeStatus) -> String {
     let status = &node.member;
+    if let Some((_, state, meaning)) = node.outsiders_state() {
+        return format!("{}. {meaning}", state.to_lowercase());
+    }
     match status.condition {
         _ if node.is_stopped() => "STOPPED: nothing is saved".into(),
         Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),

@@ -1,63 +1,12 @@
 // What the pages say of lone members in trouble. Each test has a head of its own, with no traffic.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { appendFileSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { dirname } from "node:path";
-import * as runner from "node:test";
+import { appendFileSync, mkdirSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 
-import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.js";
-import { PHONE, looksWhole, open, operator, sees, serveOverview } from "./browser.js";
-
-const test = (name, run) => runner.test(name, { timeout: 300_000 }, run);
-
-async function startHead(context, size, ...options) {
-  const net = await startDevnet("--members", String(size), ...options);
-  const [me] = net.members;
-  const restarted = [];
-  const pause = () => setTimeout(50, null, { signal: context.signal });
-  context.after(async () => {
-    await Promise.all(restarted.map((stop) => stop()));
-    await net.stop();
-  });
-  const restart = async (probe) => {
-    process.kill(me.pid, "SIGKILL");
-    while (await isUp(me)) await pause();
-    const node = spawn(process.env.HEADWATER_BIN, ["node", me.config_file], { stdio: "ignore" });
-    const exited = once(node, "exit");
-    me.pid = node.pid;
-    restarted.push(() => (node.kill("SIGKILL"), exited));
-    while (!(await isUp(me, probe))) {
-      assert.equal(node.exitCode, null);
-      await pause();
-    }
-  };
-  return {
-    restart,
-    members: net.members,
-    ledger: { pid: net.ledger_pid },
-    me,
-    headwater: operator(me, net.ledger_url),
-    as: (member) => operator(member, net.ledger_url),
-    overview: async () => open(context, await serveOverview(context, [["Pool", me]])),
-    /** Starts the first member again, with its configuration edited. */
-    async reconfigure(edit) {
-      writeFileSync(me.config_file, edit(readFileSync(me.config_file, "utf8")));
-      await restart("readyz");
-    },
-  };
-}
-
-const isUp = ({ url }, probe = "healthz") =>
-  fetch(`${url}/${probe}`).then(
-    ({ ok }) => ok,
-    () => false,
-  );
-
-const inFolder = (member, name) => `${dirname(member.config_file)}/${name}`;
-const textOf = (page, selector) => page.locator(selector).innerText();
+import { whilePaused } from "../../clients/typescript/test/devnet.js";
+import { PHONE, looksWhole, open, sees } from "./browser.js";
+import { inFolder, startHead, test, textOf } from "./heads.js";
 
 test("a payment that cannot read names the paused member, as every page does", async (context) => {
   const { members, me, headwater, as, overview, reconfigure } = await startHead(context, 4);
@@ -82,7 +31,7 @@ test("a payment that cannot read names the paused member, as every page does", a
     await headwater("close", "--postpone", "5000");
     await sees(page, "#countdown span", /This member would close in [45]\d{3} blocks/);
     await sees(page, "#countdown strong", /^Member [12] closes the head in \d{1,3} blocks/);
-    await sees(all, "td", /^closes in \d{1,3} blocks$/);
+    await sees(all, "td", /^closes in \d{1,3} blocks \(about [^)]+\)$/);
     assert.match(await headwater("status"), /closes in +\d{1,3} blocks .* unless member [12] /);
     await looksWhole(page, "postponed");
     for (const one of [payee, other]) await as(one)("close", "--postpone", "9000");

@@ -27,12 +27,27 @@ pub enum Condition {
     Settled,
 }
 
+/// Whether the node's firm is one of the head's members now.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// The amendment that brings it in is not in force yet.
+    Joining,
+    #[default]
+    Member,
+    Left,
+}
+
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub head: HeadId,
     pub member: usize,
     pub members: usize,
+    /// A group's leader does not send this, or the like below, as each node has its own.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub membership: Membership,
     pub condition: Condition,
     pub halted: Option<String>,
     /// What keeps this member itself from signing or holding just now, if anything.
@@ -69,9 +84,13 @@ pub struct Status {
     /// This member's clients' transfers that have no outcome yet.
     pub open_transfers: usize,
     /// What this member's funds key would be paid by the best certificate, or what it was paid.
-    /// It says nothing while `certified` is None and the head has not paid.
+    /// It may say nothing: see [`Self::known_exit_amount`].
     #[serde_as(as = "DisplayFromStr")]
     pub exit_amount: u64,
+    /// The snapshot that `exit_amount` goes by. For a firm that has left, its last as a member.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub exit_snapshot: Option<u64>,
     /// `Fanout` transactions needed to pay all other owners.
     pub fanout_pages: u64,
     /// Withdrawn, and not yet final on the main ledger.
@@ -147,7 +166,25 @@ impl Status {
 
     /// None while the node has no certificate to go by, as on an empty disk.
     pub fn known_exit_amount(&self) -> Option<u64> {
-        (self.certified.is_some() || self.has_paid()).then_some(self.exit_amount)
+        let is_known = match self.membership {
+            Membership::Member => self.certified.is_some() || self.has_paid(),
+            Membership::Joining | Membership::Left => self.exit_snapshot.is_some(),
+        };
+        is_known.then_some(self.exit_amount)
+    }
+
+    /// It has left, so `exit_amount` is what it owned then, and not what a close would pay it.
+    pub fn is_outside_owner(&self) -> bool {
+        let closed_on = self.ledger.as_ref().and_then(|ledger| ledger.closed_on);
+        self.membership == Membership::Left
+            && (closed_on.is_none() || closed_on != self.exit_snapshot)
+    }
+
+    /// It has left for good, so its node has nothing more to guard.
+    pub fn is_released(&self) -> bool {
+        let is_paid = |it: &LedgerStatus| it.paid_height.is_some_and(|paid| paid <= it.final_height);
+        self.membership == Membership::Left
+            && (self.amendment.is_none() || self.ledger.as_ref().is_some_and(is_paid))
     }
 
     /// The member that a stall will make close first, and in how many blocks. On a tie, this one.
@@ -190,6 +227,14 @@ pub struct LedgerStatus {
     /// The block that paid the members, final or not.
     #[serde(default)]
     pub paid_height: Option<u64>,
+    /// After a close, the snapshot that the ledger would pay by, or has.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub closed_on: Option<u64>,
+    /// This member has a better certificate than that one.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub is_close_stale: bool,
 }
 
 /// How much of the head's room the transfers sent through one member take.
@@ -204,5 +249,11 @@ pub struct LaneRoom {
     pub can_add_entry: bool,
     pub can_withdraw: bool,
     /// How many more accounts can get their first link or `Rekey` through this member.
+    #[serde(default = "unlimited")]
     pub records_left: u64,
+}
+
+/// For a node from before 0.8.0, which keeps no records.
+fn unlimited() -> u64 {
+    u32::MAX.into()
 }

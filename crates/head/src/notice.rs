@@ -102,7 +102,7 @@ impl Notice {
 /// Why a member signs and holds nothing. Errors of the disk are retried, and may pass.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum Halt {
-    #[error("it has left the head: stop its node once the other members show no amendment")]
+    #[error("it has left the head: stop its node once its status shows no amendment")]
     Left,
     #[error(
         "the head's manifest gives it keys that this node lacks: name them as `head_key` and \

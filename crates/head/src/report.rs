@@ -1,11 +1,13 @@
 //! Works out what the member waits for, and its status. It reads every module, and changes none.
 
+mod outsiders;
+
 use headwater_api::{
-    AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
+    Membership,    AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
     Owed, PeerReport, Standing, Status,
 };
 use headwater_format::{
-    Amounts, Asset, Certificate, Entry, HeadAsset, Header, Phase as LedgerPhase, Refusal,
+    Amounts, Asset, Certificate, Entry, HeadAsset, HeadOnLedger, Header, Phase as LedgerPhase, Refusal,
 };
 use headwater_lookout::Lapse;
 use headwater_mutants::mutant;
@@ -335,16 +337,22 @@ impl Report<'_> {
         let header = best.map(|best| &best.header);
         let signed = self.votes.signing().own_signatures().last();
         let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
-        let paid = on_ledger
-            .filter(|head| matches!(head.phase, LedgerPhase::Settled { .. }))
-            .map(|head| &head.certificate.header);
+        let pays = |head: &&HeadOnLedger| match head.phase {
+            LedgerPhase::Open => false,
+            LedgerPhase::Closed { .. } => !self.is_close_stale(),
+            LedgerPhase::Settled { .. } => true,
+        };
+        let paid = on_ledger.filter(pays).map(|head| &head.certificate.header);
         let paid = self.ledger.final_certificate().map(|last| &last.header).or(paid).or(header);
-        // A close waits for nobody.
-        let waits = !self.life.is_closing() && !is_settled;
+        let own = paid.filter(|it| self.amending.is_member_under(it)).or(self.header_at_leaving());
+        let membership = self.membership();
+        let is_member = membership == Membership::Member;
+        // A close waits for nobody, and nobody owes an outsider anything.
+        let waits = !self.life.is_closing() && !is_settled && is_member;
         let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
         let in_transit = best.filter(|_| !is_settled).map(|best| self.in_transit(best));
         let (in_transit, waiting) = (in_transit.unwrap_or_default(), self.deposits_waiting());
-        let exit_amount = |asset| paid.map_or(0, |it| self.amending.own_total(it, asset));
+        let exit_amount = |asset| own.map_or(0, |it| self.amending.own_total(it, asset));
         let known = self.identity.known.get();
         let seat = self.identity.manifest.edition();
         let edition = header.map(Header::edition).filter(|&it| known.seating(it) == seat);
@@ -359,13 +367,14 @@ impl Report<'_> {
             head: self.identity.head,
             member: self.identity.me,
             members: self.identity.members(),
+            membership,
             condition: self.condition(),
             halted: self.life.halted().map(ToString::to_string),
-            obstacle: self.obstacle().map(str::to_owned),
+            obstacle: self.obstacle().filter(|_| membership != Membership::Left).map(str::to_owned),
             waiting_for: if waits { self.waiting_for() } else { Vec::new() },
             owed: self.owed(STALL_US).into_iter().filter(is_shown).collect(),
-            peer_reports: self.peer_reports(),
-            unreachable: self.links.unreachable().collect(),
+            peer_reports: if is_member { self.peer_reports() } else { Vec::new() },
+            unreachable: self.links.unreachable().filter(|_| is_member).collect(),
             lateness: self
                 .stalls
                 .map(|it| it.laggards.lateness(self.out.now_us()))
@@ -381,16 +390,32 @@ impl Report<'_> {
             lanes: self.executor.lane_rooms(),
             open_transfers: self.intake.open_transfers(),
             exit_amount: exit_amount(Asset::COIN),
+            exit_snapshot: own.map(|header| header.number),
             fanout_pages: paid.map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: in_transit.of(Asset::COIN),
             assets: known.at(edition).assets.iter().map(asset_status).collect(),
             proposes_end: self.proposes_end,
             edition,
-            amendment: self.amendment(),
+            amendment: match membership {
+                Membership::Joining => self.joiners_amendment(),
+                Membership::Member => self.amendment(),
+                Membership::Left => self.leavers_amendment(),
+            },
             closed_by: self.closed_by(),
             close_held_by: self.shown_hold().filter(|_| waits && best.is_some()),
             group: None,
         }
+    }
+
+    /// What the ledger holds of a head that it has closed.
+    fn closed_on(&self) -> Option<&Certificate> {
+        let head = self.ledger.view()?.head.as_ref()?;
+        (head.phase != LedgerPhase::Open).then_some(&head.certificate)
+    }
+
+    fn is_close_stale(&self) -> bool {
+        let both = self.votes.certificates().best().zip(self.closed_on());
+        both.is_some_and(|(best, held)| best.header.rank() > held.header.rank())
     }
 
     /// The head may have no round left in which to learn that a withdrawal is final.
@@ -437,6 +462,8 @@ impl Report<'_> {
                 _ => None,
             },
             closes_in_blocks: self.standing().closes_in_blocks,
+            closed_on: self.closed_on().map(Certificate::number),
+            is_close_stale: self.is_close_stale(),
             paid_height: match view.phase() {
                 Some(LedgerPhase::Settled { height, .. }) => Some(*height),
                 _ => None,

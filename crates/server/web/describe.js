@@ -3,6 +3,7 @@
 const LOW_DISK_SHARE = 0.1;
 const LOW_DISK_DAYS = 7;
 const GIB = 2 ** 30;
+const UNKNOWN = { value: "–", note: "Not known" };
 
 const whole = (value) => BigInt(value).toLocaleString("en");
 const rough = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
@@ -51,8 +52,9 @@ function member(status, index) {
     isCut && "no link",
   ];
   const text = [named(index, status), ...notes.filter(Boolean)].join(" · ");
-  // Only a group's leader hears from peers.
-  if (hasPaid(status) || status.is_leaderless) return { text, tone: "plain" };
+  // Only a member hears from peers, and in a group only its leader.
+  const isUnheard = status.is_leaderless || status.membership !== "member";
+  if (hasPaid(status) || isUnheard) return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };
 }
@@ -76,15 +78,11 @@ function cards(status) {
   const { recent, ledger, disk } = status;
   const isEnding = status.condition === "closing" || hasPaid(status);
   const unanswered = { value: "No answer", note: "Check the node's ledger setting", tone: "bad" };
-  const unknown = { value: "–", note: "Not known" };
   const view = { ledger: ledger ? lag(ledger) : unanswered };
   if (status.is_limited) return view;
   return {
     ...view,
-    exit: {
-      title: hasPaid(status) ? "Paid out" : isEnding ? "To be paid" : "If I left now",
-      ...(status.certified === null && !hasPaid(status) ? unknown : payout(status)),
-    },
+    exit: payout(status, isEnding),
     rate: {
       value: `${rough(recent.saved_per_s)}/s`,
       note: `Saved for this node's clients\n${counted(status.open_transfers, "transfer")} open`,
@@ -93,41 +91,54 @@ function cards(status) {
       recent.p50_ms === null
         ? { value: "–", note: "Nothing saved just now" }
         : { value: `${rough(recent.p50_ms)} ms`, note: `Median\np99: ${rough(recent.p99_ms)} ms` },
-    transit: ledger ? transit(status, ledger) : unknown,
-    fuel: ledger ? fuel(ledger, isEnding) : unknown,
-    disk: disk ? space(disk, status.history) : unknown,
+    transit: ledger ? transit(status, ledger) : UNKNOWN,
+    fuel: ledger ? fuel(ledger, isEnding) : UNKNOWN,
+    disk: disk ? space(disk, status.history) : UNKNOWN,
   };
 }
 
-/** One figure of each asset besides the coin, with its code and decimals. Zeros are left out. */
-function inOtherAssets(assets, figure) {
-  const held = (assets ?? []).filter((asset) => BigInt(asset[figure]) > 0n);
-  return held.map(({ code, decimals, [figure]: amount }) => {
-    const digits = amount.padStart(decimals + 1, "0");
+/** The coins, and the figure of each other asset with its code and decimals. Zeros are left out. */
+function inAllAssets(coins, assets, figureOf) {
+  const held = (assets ?? []).filter((asset) => BigInt(figureOf(asset)) > 0n);
+  const others = held.map((asset) => {
+    const { code, decimals } = asset;
+    const digits = String(figureOf(asset)).padStart(decimals + 1, "0");
     const point = digits.length - decimals;
     return `${whole(digits.slice(0, point))}${decimals ? "." : ""}${digits.slice(point)} ${code}`;
   });
+  const hasCoins = BigInt(coins) > 0n || others.length === 0;
+  return [...(hasCoins ? [whole(coins)] : []), ...others].join(" and ");
 }
 
-function payout({ exit_amount, assets, certified, fanout_pages }) {
-  const others = inOtherAssets(assets, "exit_amount").map((amount) => `and ${amount}\n`);
-  const basis = certified === null ? "" : `, by snapshot ${whole(certified)}`;
+function payout(status, isEnding) {
+  const { exit_amount, exit_snapshot, assets, fanout_pages, ledger, membership } = status;
+  const value = inAllAssets(exit_amount, assets, (asset) => asset.exit_amount);
+  const basis = exit_snapshot === null ? "" : `, by snapshot ${whole(exit_snapshot)}`;
+  const isKnown =
+    membership === "member" ? status.certified !== null || hasPaid(status) : exit_snapshot !== null;
+  if (membership === "left" && !(isKnown && ledger?.closed_on === exit_snapshot)) {
+    const advice = "It is an outside owner now, so ask a member what it has.";
+    const note = `${isKnown ? `This firm's${basis}` : UNKNOWN.note}. ${advice}`;
+    return { title: "Owned on leaving", value: isKnown ? value : UNKNOWN.value, note };
+  }
+  const ending = ledger?.is_close_stale ? "Only if a contest lands" : "To be paid";
+  const title = hasPaid(status) ? "Paid out" : isEnding ? ending : "If I left now";
+  if (!isKnown) return { title, ...UNKNOWN };
   const otherOwners = `\nOther owners take ${counted(fanout_pages, "more transaction")} to pay.`;
-  return {
-    value: whole(exit_amount),
-    note: `${others.join("")}To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`,
-  };
+  const note = `To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`;
+  return { title, value, note, tone: ledger?.is_close_stale ? "bad" : "plain" };
 }
 
 function transit({ withdrawals_in_transit, assets }, { deposits_waiting, deposits_uncredited }) {
-  const all = (coins, figure) => [whole(coins), ...inOtherAssets(assets, figure)].join(" and ");
-  const comingIn = all(deposits_waiting, "deposits_waiting");
-  const goingOut = all(withdrawals_in_transit, "withdrawals_in_transit");
+  const all = (figureOf) =>
+    inAllAssets(figureOf({ deposits_waiting, withdrawals_in_transit }), assets, figureOf);
+  const comingIn = (asset) => BigInt(asset.deposits_waiting);
+  const goingOut = (asset) => BigInt(asset.withdrawals_in_transit);
   // The status counts absorbed deposits, and does not give their amount.
   const more = deposits_uncredited > 0 ? ` + ${counted(deposits_uncredited, "deposit")}` : "";
   return {
-    value: whole(BigInt(deposits_waiting) + BigInt(withdrawals_in_transit)) + more,
-    note: `Coming in: ${comingIn}${more}\nGoing out: ${goingOut}`,
+    value: all((asset) => comingIn(asset) + goingOut(asset)) + more,
+    note: `Coming in: ${all(comingIn)}${more}\nGoing out: ${all(goingOut)}`,
   };
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use headwater_client::api::{Condition, NodeStatus, Tone};
+use headwater_client::api::{Condition, NodeStatus, Tone, blocks_and_time};
 use serde::Serialize;
 
 use super::heads::News;
@@ -10,6 +10,8 @@ use super::heads::News;
 const GIB: f64 = (1 << 30) as f64;
 const LOW_DISK_SHARE: f64 = 0.1;
 const FEW_DAYS: f64 = 7.0;
+/// A forecast beyond this says nothing.
+const MANY_DAYS: f64 = 1000.0;
 
 #[derive(Clone, Serialize)]
 pub struct Row {
@@ -40,8 +42,13 @@ impl Row {
         let (status, ledger) = (&node.member, node.member.ledger.as_ref());
         let window = ledger.and_then(|it| it.window_blocks_left).map(|it| ("window ends", it));
         let close = status.soonest_close().map(|(_, blocks)| ("closes", blocks));
+        let left = |blocks| match ledger {
+            Some(ledger) => blocks_and_time(blocks, ledger.block_ms),
+            None => format!("{blocks} blocks"),
+        };
         let as_of = if ledger.is_some_and(|it| it.is_lost) { ", when last seen" } else { "" };
-        let days = node.history.days_until_full.map(|days| format!(", full in {days:.0} days"));
+        let days = node.history.days_until_full.filter(|days| *days < MANY_DAYS);
+        let days = days.map(|days| format!(", full in {days:.0} days"));
         let free =
             |bytes: u64| format!("{:.0} GiB{}", bytes as f64 / GIB, days.unwrap_or_default());
         let is_disk_low = node.history.days_until_full.is_some_and(|days| days < FEW_DAYS)
@@ -50,7 +57,8 @@ impl Row {
         let alarms = node.alarms();
         let mut notes: Vec<_> = alarms.iter().map(|alarm| alarm.brief.to_owned()).collect();
         let is_explained = alarms.first().is_some_and(|alarm| alarm.tone == Tone::Bad);
-        notes.extend(status.halted.clone().or(status.obstacle.clone().filter(|_| !is_explained)));
+        let halted = status.halted.clone().filter(|_| node.outsiders_state().is_none());
+        notes.extend(halted.or(status.obstacle.clone().filter(|_| !is_explained)));
         notes.extend(node.who_closed().into_iter().take(status.closed_by.len().min(1)));
         notes.extend(is_disk_low.then(|| "the disk is filling".to_owned()));
         Self {
@@ -59,15 +67,16 @@ impl Row {
                 Tone::Good if is_disk_low => Tone::Warn,
                 tone => tone,
             },
-            condition: match status.condition {
-                Condition::Closing if node.has_paid() => "paid out".to_owned(),
+            condition: match (node.outsiders_state(), status.condition) {
+                (Some((_, state, _)), _) => state.to_lowercase(),
+                (_, Condition::Closing) if node.has_paid() => "paid out".to_owned(),
                 _ if node.is_stopped() => "stopped".to_owned(),
-                condition => format!("{condition:?}").to_lowercase(),
+                (_, condition) => format!("{condition:?}").to_lowercase(),
             },
             waiting_for: node.few_named(node.awaited()),
             countdown: window
                 .or(close)
-                .map(|(what, it)| format!("{what} in {it} blocks{as_of}"))
+                .map(|(what, it)| format!("{what} in {}{as_of}", left(it)))
                 .unwrap_or_default(),
             fuel: (ledger.filter(|_| !node.is_limited).map(|it| it.fuel.to_string()))
                 .unwrap_or_default(),

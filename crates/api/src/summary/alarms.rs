@@ -1,7 +1,7 @@
 //! What is wrong at the operator's own end, whatever the head's condition.
 
 use super::{Tone, duration};
-use crate::{Condition, NodeRole, NodeStatus};
+use crate::{CloseHold, Condition, NodeRole, NodeStatus};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Alarm {
@@ -20,6 +20,12 @@ impl NodeStatus {
         let mut add = |tone, brief, advice: &str| {
             alarms.push(Alarm { tone, brief, advice: advice.to_owned() });
         };
+        if let Some((brief, advice)) = self.stale_close() {
+            add(Tone::Bad, brief, &advice);
+        }
+        if status.is_released() {
+            return alarms;
+        }
         if self.has_lost_ledger() {
             add(Tone::Bad, "the main ledger is lost", &self.ledger_advice());
         }
@@ -53,6 +59,15 @@ impl NodeStatus {
                 "That member sees a stall which this one does not.",
             );
         }
+        if status.close_held_by == Some(CloseHold::Unvouched) && !self.awaited().is_empty() {
+            let advice = "If a peer does not come back, only your order closes the head: run \
+                          `headwater close`.";
+            add(Tone::Bad, "a close needs your order", advice);
+        }
+        if status.amendment.as_ref().is_some_and(|it| it.waiting_for.contains(&status.member)) {
+            let advice = "This member's approval of an amendment is missing, or does not count yet.";
+            add(Tone::Warn, "an amendment waits for this member", advice);
+        }
         if let Some(advice) = self.history.possible_loss().filter(|_| !self.has_paid()) {
             add(Tone::Warn, "its last records may be lost", advice);
         }
@@ -68,6 +83,18 @@ impl NodeStatus {
             add(Tone::Warn, "the group has no slack", advice);
         }
         alarms
+    }
+
+    fn stale_close(&self) -> Option<(&'static str, String)> {
+        let ledger = self.member.ledger.as_ref().filter(|it| it.is_close_stale)?;
+        let (held, own) = (ledger.closed_on?, self.member.certified?);
+        let older = format!("snapshot {held}, which is older than this member's {own}");
+        let (brief, advice) = match ledger.window_blocks_left {
+            None => ("an old snapshot has won", format!("paid by {older}. The later ones are undone")),
+            Some(0) => ("an old snapshot is winning", format!("holds {older}, and the window has run out")),
+            Some(_) => ("the close is stale", format!("holds {older}. A contest must land within the window")),
+        };
+        Some((brief, format!("The main ledger {advice}.")))
     }
 
     pub(super) fn has_lost_ledger(&self) -> bool {

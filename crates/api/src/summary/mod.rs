@@ -9,7 +9,7 @@ pub use alarms::Alarm;
 use words::listed;
 pub use words::{blocks_and_time, duration};
 
-use crate::{CloseReason, Closer, Condition, Debt, NodeRole, NodeStatus};
+use crate::{CloseReason, Closer, Condition, Debt, Membership, NodeRole, NodeStatus};
 
 /// A headline that would name more members gives their number.
 const MOST_NAMED: usize = 3;
@@ -59,9 +59,12 @@ impl NodeStatus {
     pub fn summary(&self) -> Summary {
         let ((tone, state, meaning), alarms) = (self.state(), self.alarms());
         let waiting = (!self.awaited().is_empty()).then(|| self.few_named(self.awaited()));
-        let causes: Vec<_> = (alarms.iter().map(|alarm| alarm.brief.to_owned()))
+        let mut causes: Vec<_> = (alarms.iter().map(|alarm| alarm.brief.to_owned()))
             .chain(waiting.map(|members| format!("waiting for {members}")))
             .collect();
+        if causes.is_empty() && self.member.condition == Condition::Stalled {
+            causes.extend(self.member.obstacle.clone());
+        }
         let headline = match self.member.condition {
             _ if causes.is_empty() => state.to_owned(),
             Condition::Saving | Condition::Closing => format!("{state}, but {}", listed(&causes)),
@@ -100,8 +103,41 @@ impl NodeStatus {
         group.is_some_and(|group| !takes_part(group.role)) || self.lacks_leader()
     }
 
+    /// The state of a firm that is no member now, and what that means.
+    pub fn outsiders_state(&self) -> Option<(Tone, &'static str, &'static str)> {
+        let status = &self.member;
+        match status.membership {
+            Membership::Left if status.is_released() => Some((
+                Tone::Plain,
+                "Left the head",
+                "This firm is no longer a member, and its node can be stopped.",
+            )),
+            Membership::Left => Some((
+                Tone::Warn,
+                "Leaving the head",
+                "Keep this node running until the amendment is final, as it may have to contest a close.",
+            )),
+            Membership::Joining if status.condition == Condition::Recovering => Some((
+                Tone::Warn,
+                "Joining",
+                "This firm is a member once all have approved its manifest, and that is in force.",
+            )),
+            _ => None,
+        }
+    }
+
+    /// Unless an alarm says it.
+    pub fn close_in_words(&self) -> Option<String> {
+        let held = self.member.ledger.as_ref().filter(|it| !it.is_close_stale)?.closed_on?;
+        let verb = if self.has_paid() { "paid by" } else { "holds" };
+        Some(format!("The main ledger {verb} snapshot {held}, and this member has no later one."))
+    }
+
     fn state(&self) -> (Tone, &'static str, String) {
         let status = &self.member;
+        if let Some((tone, state, meaning)) = self.outsiders_state() {
+            return (tone, state, meaning.to_owned());
+        }
         let (tone, state, meaning) = match status.condition {
             Condition::Settled => {
                 (Tone::Plain, "Settled", "The head has ended, and the main ledger has paid.")
@@ -147,7 +183,10 @@ impl NodeStatus {
     pub fn who_closed(&self) -> Vec<String> {
         let status = &self.member;
         // A peer's word alone closes nothing.
-        if status.condition != Condition::Closing && !self.has_paid() {
+        let is_closed = status.condition == Condition::Closing || self.has_paid();
+        // Nobody tells a firm that is no member.
+        let is_told = status.membership == Membership::Member || !status.closed_by.is_empty();
+        if !is_closed || !is_told {
             return Vec::new();
         }
         if status.closed_by.is_empty() {
@@ -210,6 +249,7 @@ impl NodeStatus {
             obstacle.map(|obstacle| format!("This member is held up: {obstacle}.")),
             (status.close_held_by.filter(|hold| *hold != crate::CloseHold::Loading))
                 .map(|hold| format!("This member starts no close by itself: {hold}.")),
+            self.close_in_words(),
             self.amendment_in_words(),
             self.upgrade_in_words(),
             (missing > 0)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{ErrorCode, GroupStatus, NodeStatus, SummarizedStatus};
+use headwater_api::{ErrorCode, GroupStatus, Membership, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
 use headwater_format::Manifest;
 
@@ -37,7 +37,11 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
     let is_leaderless = member.group.as_ref().is_some_and(GroupStatus::is_leaderless);
-    history.missing_snapshots = app.gauge.missing_snapshots(&app.backend.db, &member);
+    history.missing_snapshots = match member.membership {
+        // It is due none.
+        Membership::Left => 0,
+        _ => app.gauge.missing_snapshots(&app.backend.db, &member),
+    };
     Ok(NodeStatus {
         member,
         names: app.backend.names.borrow().clone(),

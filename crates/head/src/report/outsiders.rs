@@ -1,0 +1,64 @@
+//! The status of a firm that has yet to join, or has left. It sees no rounds, so its newest header
+//! may be an old one from the ledger, and says little of the present.
+
+use headwater_api::{AmendmentStatus, AmendmentStep, Membership};
+use headwater_format::Header;
+
+use super::Report;
+
+impl Report<'_> {
+    pub(super) fn membership(&self) -> Membership {
+        let (manifest, best) = (&self.identity.manifest, self.votes.certificates().best());
+        let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
+        let newest = best.map(|it| &it.header).or(on_ledger.map(|it| &it.certificate.header));
+        let is_before_joining = |edition| {
+            edition < manifest.edition() && self.amending.place_under(manifest.at(edition)).is_none()
+        };
+        match newest.map(Header::edition_after) {
+            _ if self.life.has_left() => Membership::Left,
+            Some(edition) if is_before_joining(edition) => Membership::Joining,
+            _ => Membership::Member,
+        }
+    }
+
+    /// The last one that gives a leaver a total of its own.
+    pub(super) fn header_at_leaving(&self) -> Option<&Header> {
+        let known = self.identity.known.get();
+        self.executor.header().filter(|it| {
+            self.life.has_left()
+                && self.amending.is_member_under(it)
+                && self.amending.place_under(known.at(it.edition_after())).is_none()
+        })
+    }
+
+    /// Always the one that brings it in. Members tell it nothing until all have approved.
+    pub(super) fn joiners_amendment(&self) -> Option<AmendmentStatus> {
+        let manifest = self.identity.manifest.hash();
+        let shown = self.amendment().filter(|it| it.manifest == manifest);
+        let unshown = AmendmentStatus {
+            manifest,
+            step: AmendmentStep::Approving,
+            waiting_for: Vec::new(),
+            obstacle: None,
+            refuses_transfers: true,
+        };
+        shown.or((!self.life.is_closing()).then_some(unshown))
+    }
+
+    /// The one that takes it out, until a header without it is final.
+    pub(super) fn leavers_amendment(&self) -> Option<AmendmentStatus> {
+        let best = &self.votes.certificates().best()?.header;
+        let without = (!self.amending.is_member_under(best)).then_some(best.number);
+        let first_without = self.header_at_leaving().map(|last| last.number + 1).or(without);
+        let final_number = self.ledger.view().map(|view| view.final_number);
+        let is_final = first_without.is_some_and(|first| Some(first) <= final_number);
+        let is_over = is_final || self.ledger.final_certificate().is_some();
+        (!is_over).then(|| AmendmentStatus {
+            manifest: self.identity.known.get().at(best.edition_after()).hash(),
+            step: AmendmentStep::Retiring,
+            waiting_for: Vec::new(),
+            obstacle: None,
+            refuses_transfers: true,
+        })
+    }
+}
