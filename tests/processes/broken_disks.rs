@@ -172,3 +172,26 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
         wait_for_history(&net, 0, |history| !history.may_have_lost_records).await;
     }
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_read_its_newest_segment_says_so_and_goes_on_once_it_can() {
+    let (net, saved) = stopped_pair().await;
+    let files = net.data_folder(member(0)).read_dir().unwrap().map(Result::unwrap);
+    let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+    let moves = Vec::from_iter(segments.map(|it| (it.path(), net.root().join(it.file_name()))));
+    for (segment, away) in &moves {
+        fs::rename(segment, away).unwrap();
+        // A link to itself fails every read, even root's.
+        std::os::unix::fs::symlink(segment, segment).unwrap();
+    }
+    let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
+    node.start().unwrap();
+    let says_why = || async {
+        let error = client.status().await.unwrap_err().to_string();
+        anyhow::ensure!(error.contains("data folder") && error.contains("headwater exit"), error);
+        Ok(())
+    };
+    wait_for(Some(node), says_why).await.unwrap();
+    moves.iter().for_each(|(segment, away)| fs::rename(away, segment).unwrap());
+    assert!(certified(&net, node).await >= Some(saved));
+}

@@ -98,7 +98,20 @@ impl Listener {
         shutdown: impl Future<Output = ()>,
     ) {
         let (tasks, (stop, stopping)) = (TaskTracker::new(), watch::channel(()));
-        let accept = async {
+        let accept = self.accept(router.clone(), pools, &tasks, stopping);
+        tokio::select! { () = accept => {}, () = report_health(router.clone()) => {}, () = shutdown => {} }
+        drop((self, stop));
+        tasks.close();
+        let _ = timeout(DRAIN_TIMEOUT, tasks.wait()).await;
+    }
+
+    /// Until it is dropped. It keeps the port, and tells no supervisor that the process is ready.
+    pub(crate) async fn serve_meanwhile(&self, router: Router, pools: Pools) {
+        let (_stop, stopping) = watch::channel(());
+        self.accept(router, pools, &TaskTracker::new(), stopping).await;
+    }
+
+    async fn accept(&self, router: Router, pools: Pools, tasks: &TaskTracker, stopping: watch::Receiver<()>) {
             loop {
                 let (socket, from) = next_connection(&self.socket).await;
                 let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
@@ -110,11 +123,6 @@ impl Listener {
                 let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
                 tasks.spawn(conversation.run(socket, tls));
             }
-        };
-        tokio::select! { () = accept => {}, () = report_health(router.clone()) => {}, () = shutdown => {} }
-        drop((self, stop));
-        tasks.close();
-        let _ = timeout(DRAIN_TIMEOUT, tasks.wait()).await;
     }
 }
 

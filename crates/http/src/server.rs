@@ -3,11 +3,13 @@
 use std::{net::SocketAddr, path::Path};
 
 use headwater_files::read_toml;
+use headwater_api::ErrorCode;
 use serde::Deserialize;
 use tokio::sync::watch;
 
 use crate::access::Access;
 use crate::connection::Pools;
+use crate::problem::Problem;
 use crate::{Dependency, Expiries, Limits, Listener, ServerConfig, on_hangup};
 
 const USUAL_OPEN_FILES: u64 = 1024;
@@ -81,8 +83,18 @@ impl Server {
     }
 
     pub async fn serve(self, router: axum::Router, shutdown: impl Future<Output = ()>) {
-        let connections = usize::from(self.limits.connections.get());
-        let pools = Pools::new((connections / 4).max(LEAST_STRANGERS), connections);
+        let pools = self.pools();
         self.listener.serve_within(router, pools, shutdown).await;
+    }
+
+    /// Answers every request with `not_ready`, until it is dropped. Anyone can read `why`.
+    pub async fn refuse_all(&self, why: &'static str) {
+        let refuse = move || async move { Problem::new(ErrorCode::NotReady, why) };
+        self.listener.serve_meanwhile(axum::Router::new().fallback(refuse), self.pools()).await;
+    }
+
+    fn pools(&self) -> Pools {
+        let connections = usize::from(self.limits.connections.get());
+        Pools::new((connections / 4).max(LEAST_STRANGERS), connections)
     }
 }

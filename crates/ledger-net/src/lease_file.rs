@@ -79,8 +79,13 @@ async fn write_each(
 
 /// In place: ext4 sends a file that was emptied and filled again to the disk at once.
 fn write(path: &Path, lease: &(String, Renewal)) -> anyhow::Result<()> {
-    headwater_files::make_way(path, || read(path).is_some())?;
     let bytes = borsh::to_vec(lease)?;
+    if read(path).is_none() {
+        // A power cut leaves zeros in a file that was never synced, so the first write is.
+        let is_blank = || std::fs::read(path).is_ok_and(|it| it.iter().all(|byte| *byte == 0));
+        headwater_files::make_way(path, is_blank)?;
+        return headwater_files::replace(path, bytes, headwater_files::Readers::OwnerOnly);
+    }
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all(&bytes)?;
     Ok(file.set_len(bytes.len() as u64)?)
@@ -96,6 +101,16 @@ mod tests {
     use headwater_lookout::Now;
 
     use super::*;
+
+    #[test]
+    fn a_lease_that_a_power_cut_has_zeroed_is_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("lease");
+        std::fs::write(&path, [0; 4096]).unwrap();
+        let renewal = borsh::BorshDeserialize::deserialize(&mut &[0; 4096][..]).unwrap();
+        write(&path, &("boot".into(), renewal)).unwrap();
+        assert!(read(&path).is_some() && folder.path().read_dir().unwrap().count() == 1);
+    }
 
     #[test]
     fn only_a_whole_file_of_this_boot_gives_a_lease() {

@@ -168,7 +168,7 @@ async fn start(
             anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
         }
     });
-    let (kit_file, stored) = opening.await??;
+    let (kit_file, stored) = crate::opening::explain_wait(&server, opening).await??;
     let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
     bucket
         .map(|bucket| use_bucket(&stored.db, bucket, volume_key, membership.manifest.subscribe()))

@@ -6,12 +6,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use headwater_format::HeadId;
+use headwater_http::Server;
 use headwater_store::{Database, Disk, Log, RealDisk, SlowDisk, StoreConfig, Summary};
 
 use crate::Config;
 use crate::config::Testing;
 use crate::patience::Patience;
 
+const USUAL_OPENING: Duration = Duration::from_secs(3);
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
 /// Fails only for a mistake. The early guard contests and settles meanwhile.
@@ -26,6 +28,22 @@ pub fn open_store(config: &Config, head: HeadId) -> io::Result<(Log, Database, S
             }
             opened => return opened,
         }
+    }
+}
+
+/// If the `opening` takes long, callers are told so instead of waiting for it.
+pub async fn explain_wait<T>(server: &Server, opening: impl Future<Output = T>) -> T {
+    let why = "this node has yet to open its data folder, and its log says if a file gives errors. It \
+               still contests and settles. To close the head meanwhile, run `headwater exit` on \
+               the exit kit in that folder";
+    let refusing = async {
+        tokio::time::sleep(USUAL_OPENING).await;
+        server.refuse_all(why).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        opened = opening => opened,
+        never = refusing => never,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Stores that speak S3, and the gateways in front of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::{Arc, Mutex};
 
@@ -8,6 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::IntoResponse;
+use headwater_client::api::SnapshotsQuery;
 use headwater_devnet::Signal;
 
 use super::*;
@@ -19,6 +20,10 @@ struct PlainS3 {
     key_id: &'static str,
     objects: BTreeMap<String, Bytes>,
     outage: Option<Outage>,
+    /// This object is listed, and cannot be read.
+    cold: Option<String>,
+    /// If set, the later page of each listing is refused once. Has the prefixes that are due one.
+    refused: Option<BTreeSet<String>>,
 }
 
 /// A gateway's own reply to each request whose path ends in `suffix`.
@@ -39,6 +44,16 @@ async fn answer_as_s3(
     let stamp = [("etag", "\"1\""), ("last-modified", "Wed, 01 Jan 2020 00:00:00 GMT")];
     if let Some(outage) = s3.outage.filter(|it| path.ends_with(it.suffix)) {
         return (outage.status, stamp, outage.page).into_response();
+    }
+    if let Some((refused, prefix)) = s3.refused.as_mut().zip(query.get("prefix"))
+        && !refused.remove(prefix)
+        && query.contains_key("continuation-token")
+    {
+        refused.insert(prefix.clone());
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    }
+    if s3.cold.as_deref() == Some(path) {
+        return StatusCode::FORBIDDEN.into_response();
     }
     let is_allowed = headers["authorization"].to_str().unwrap().contains(s3.key_id);
     let found = match (method, query.get("prefix")) {
@@ -142,4 +157,39 @@ async fn a_gateways_page_makes_no_history_gone() {
         answer.is_final().then_some(answer).context("the store is not back yet")
     };
     assert_eq!(wait_for(None, ask).await.unwrap(), Answer::Saved { snapshot: *snapshot });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_goes_on_from_a_page_that_was_refused() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.store_all_that_the_logs_lack().await;
+    s3.lock().unwrap().refused = Some(BTreeSet::new());
+    pair.lose_all_but_the_store();
+    pair.assert_remembers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.trade_until(|pair| pair.left().len() >= 2).await;
+    let key_of = |name: &String| s3.lock().unwrap().objects.keys().find(|it| it.ends_with(name)).cloned();
+    let left = pair.left();
+    let [cold, lost] = [&left[0], &left[1]].map(|name| key_of(name).unwrap());
+    s3.lock().unwrap().cold = Some(cold);
+    let client = pair.net.client(member(0)).unwrap();
+    let _ = client.lookup(pair.first.0.id()).await;
+    pair.wait_for_trouble("403").await;
+
+    s3.lock().unwrap().objects.remove(&lost);
+    let first: u64 = left[1][..12].parse().unwrap();
+    let is_stored_again = || async {
+        let _ = client.rounds(SnapshotsQuery { after: Some(first - 1), limit: Some(1), wait_ms: None }).await;
+        let start = format!("/{first:012}-");
+        ensure!(s3.lock().unwrap().objects.keys().any(|it| it.contains(&start) && it.ends_with(".part")));
+        Ok(())
+    };
+    wait_for(None, is_stored_again).await.unwrap();
+    pair.wait_for_trouble("403").await;
 }

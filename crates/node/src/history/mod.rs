@@ -31,6 +31,7 @@ const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
 const BETWEEN_ENDS: Duration = Duration::from_secs(3600);
 /// About an hour's at 20,000 transfers a second.
 const DRAWER_PARTS: usize = 1024;
+const UNWRITABLE: &str = "history cannot be written";
 const LONGEST_ASIDE_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Returns what to notify when the log has grown.
@@ -48,16 +49,22 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Not
         if next_look <= now {
             next_look = now + LOOK_AROUND;
             expire(db);
-            db.stow_history(DRAWER_PARTS)?;
-            for _ in 0..db.scrub_pace() {
+            let scrubbed = (0..db.scrub_pace()).try_for_each(|_| {
                 // The first pass began in the middle.
                 if next_scrub <= now && !db.scrub_history()? && !take(&mut is_first_scrub) {
                     next_scrub = now + BETWEEN_SCRUBS;
                 }
-            }
-            let may_end = next_end <= now || db.saved().settled;
-            if may_end && db.end_part_if_due(clock::now().wall_ms)? {
-                next_end = now + BETWEEN_ENDS;
+                io::Result::Ok(())
+            });
+            // These fail on a full disk, which only the step below can free.
+            report(db, "scrub", "history cannot be checked", scrubbed.err());
+            report(db, "stow", UNWRITABLE, db.stow_history(DRAWER_PARTS).err());
+            if next_end <= now || db.saved().settled {
+                let ended = db.end_part_if_due(clock::now().wall_ms);
+                if matches!(ended, Ok(true)) {
+                    next_end = now + BETWEEN_ENDS;
+                }
+                report(db, "end", UNWRITABLE, ended.err());
             }
         }
         db.tidy_history()
@@ -96,7 +103,7 @@ fn repeat(
     let mut work_off = move || {
         loop {
             let stepped = step(&db);
-            report(&db, name, "history cannot be written", stepped.as_ref().err());
+            report(&db, name, UNWRITABLE, stepped.as_ref().err());
             match stepped? {
                 Backlog::Large => {}
                 Backlog::Some => thread::sleep(pause),

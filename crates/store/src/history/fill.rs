@@ -100,8 +100,9 @@ impl Database {
     /// Whether peers should not be asked yet. This goes by the hole, as the store does, and not by
     /// what is wanted of it: or each would wait for the other.
     pub fn awaits_object_store(&self) -> bool {
-        let hole = self.newest_hole();
-        hole.is_some_and(|hole| self.history().remote.lock().is_asked_first(hole.end - 1))
+        let Some(hole) = self.newest_hole() else { return false };
+        let is_asked_first = self.history().remote.lock().is_asked_first(hole.end - 1);
+        is_asked_first || self.lacks_room_to_fetch()
     }
 
     fn wanted(&self, filling: &Option<Filling>) -> Option<Range<u64>> {
@@ -411,7 +412,9 @@ impl Database {
         let mut file = self.create_part(FILLED.0)?;
         blocks.iter().rev().try_for_each(|blocks| file.append(blocks))?;
         let part = file.finish(&*history.disk, rounds, first.highest_time_ms())?;
-        self.publish_part(part, FILLED.1, postings)
+        let published = self.publish_part(part, FILLED.1, postings);
+        self.note_fetched(part);
+        published
     }
 
     /// Indexes a durable part, and shows it to readers. If indexing fails, it is done again later.

@@ -1,11 +1,13 @@
 //! Keeps the index whole, and its runs few: a look-up reads every run.
 
+use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use rangemap::RangeSet;
 
 use super::holdings::{intersection, with};
 use super::keys::{Posting, post};
+use super::chores::step_next;
 use super::run::{Postings, Run, RunWriter};
 use super::{Backlog, HistoryError};
 use crate::Database;
@@ -28,14 +30,22 @@ impl Database {
     /// One step of the work on history that can wait: merging the index, making again what it has
     /// lost, and rewriting damaged parts. It may run beside [`Database::write_history`].
     pub fn tidy_history(&self) -> io::Result<Backlog> {
-        let mut merging = self.history().merging.lock();
-        if self.history().shrink_trash()?
-            || self.mend_part()?
-            || self.index_part()?
-            || self.prove_payers()?
-        {
-            return Ok(Backlog::Some);
-        }
+        let (merging, backlog) = (RefCell::new(self.history().merging.lock()), Cell::new(Backlog::Some));
+        let merge = || {
+            backlog.set(self.merge_runs(&mut merging.borrow_mut())?);
+            Ok(backlog.get() != Backlog::None)
+        };
+        step_next(&[
+            &|| self.history().shrink_trash(),
+            &|| self.mend_part(),
+            &|| self.index_part(),
+            &|| self.prove_payers(),
+            &merge,
+        ])?;
+        Ok(backlog.get())
+    }
+
+    fn merge_runs(&self, merging: &mut BTreeMap<u32, Merge>) -> io::Result<Backlog> {
         let mut tiers = BTreeMap::<_, Vec<_>>::new();
         for run in self.history().index().runs() {
             tiers.entry(self.tier_of(run)).or_default().push(run.clone());

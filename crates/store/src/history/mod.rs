@@ -7,10 +7,12 @@ mod aside;
 mod balances;
 mod block;
 mod check;
+mod chores;
 mod drawers;
 mod ending;
 mod expiry;
 mod extent;
+mod fetched;
 mod fill;
 mod foreign;
 mod holdings;
@@ -117,6 +119,7 @@ pub(crate) struct History {
     filling: Mutex<Option<fill::Filling>>,
     /// Peers are asked for the newest hole that ends before this round.
     filling_below: Mutex<u64>,
+    fetched: Mutex<fetched::FetchedParts>,
     /// The next block to check.
     scrubbing: Mutex<Option<(PartName, usize)>>,
     remote: Mutex<remote::Remote>,
@@ -172,6 +175,7 @@ impl History {
             merging: Mutex::default(),
             filling: Mutex::default(),
             filling_below: Mutex::new(u64::MAX),
+            fetched: Mutex::default(),
             scrubbing: Mutex::default(),
             remote: Mutex::default(),
             store_marker: Mutex::new(names.iter().find(|it| stored::is_marker(it)).cloned()),
@@ -212,9 +216,12 @@ impl History {
     /// Frees a little of what was discarded. False if there is nothing.
     fn shrink_trash(&self) -> io::Result<bool> {
         let Some(name) = self.trash.lock().pop() else { return Ok(false) };
-        if !files::shrink_or_remove(&*self.disk, &name)? {
-            self.trash.lock().push(name);
+        let is_removed = files::shrink_or_remove(&*self.disk, &name);
+        match &is_removed {
+            Ok(false) => self.trash.lock().push(name),
+            Err(error) if !crate::is_damage(error) => self.trash.lock().insert(0, name),
+            _ => {}
         }
-        Ok(true)
+        is_removed.map(|_| true)
     }
 }

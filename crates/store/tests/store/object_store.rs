@@ -7,7 +7,7 @@ use headwater_store::{Database, Disk, Filled, HistoryError, Offer, PartName, Rec
 
 use crate::head::Head;
 use crate::history::{NOT_HERE_YET, Past, files, fill, let_ledger_pass, take_offer};
-use crate::model::{MANIFEST, saved};
+use crate::model::{MANIFEST, TINY, saved};
 
 type Bucket = BTreeMap<PartName, Vec<u8>>;
 
@@ -260,4 +260,54 @@ fn a_folder_that_has_lost_only_its_history_may_have_had_a_store() {
     head.restart();
     head.db.mark_if_new().unwrap();
     assert!(head.db.may_replace_a_disk());
+}
+
+/// As a member does, which asks no peer while it awaits its store.
+fn fill_unless_awaiting(from: &Database, to: &Database) {
+    while let Some(wanted) = to.wanted_history().filter(|_| !to.awaits_object_store()) {
+        let Offer::Part(part) = from.offer_history(wanted).unwrap() else { panic!("it has all") };
+        assert_eq!(take_offer(to, &part), Filled::Some);
+    }
+}
+
+fn local_bytes(head: &Head) -> u64 {
+    let part = |name: &String| PartName::parse(name.strip_prefix("history/").unwrap()).unwrap();
+    files(head, ".part").iter().map(|name| part(name).bytes()).sum()
+}
+
+#[test]
+fn a_reader_of_all_history_fills_no_disk_while_the_store_is_away() {
+    let past = Past::new(Head::busy(), 600);
+    let own = past.head.copy();
+    upload(&own.db);
+    let most_bytes = local_bytes(&own) + TINY.history_bytes / 2;
+    assert!(local_bytes(&past.head) > 2 * most_bytes);
+    for (transfer, snapshot) in &past.paid {
+        past.answer(&own.db, transfer);
+        download(&own.db, &Bucket::new());
+        fill_unless_awaiting(&past.head.db, &own.db);
+        assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
+        assert!(local_bytes(&own) <= most_bytes);
+    }
+}
+
+#[test]
+fn a_new_disk_fills_in_no_faster_than_its_store_takes_the_parts() {
+    let past = Past::new(Head::busy(), 600);
+    let new = past.newcomer();
+    new.db.use_object_store(|| {});
+    new.db.object_store_cannot_give(0..u64::MAX, false);
+    let mut pauses = 0;
+    while let Some(wanted) = new.db.wanted_history() {
+        if new.db.awaits_object_store() {
+            pauses += 1;
+            upload(&new.db);
+            assert!(!new.db.awaits_object_store());
+        }
+        let few = wanted.start.max(wanted.end.saturating_sub(10))..wanted.end;
+        let Offer::Part(part) = past.head.db.offer_history(few).unwrap() else { panic!("it has all") };
+        assert_eq!(take_offer(&new.db, &part), Filled::Some);
+        assert!(local_bytes(&new) <= TINY.history_bytes);
+    }
+    assert!(pauses > 0);
 }

@@ -1,7 +1,7 @@
 //! Compares the store with what this member believes it has, and deletes what is of no more use.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +26,8 @@ pub struct Findings {
     pub next_audit: Option<Instant>,
     /// Stored parts that the store did not show or give.
     pub suspects: BTreeSet<PartName>,
+    /// Those that gave an error while the store itself answered, in the order of their next tries.
+    unreadable: VecDeque<(PartName, anyhow::Error)>,
     /// Objects to delete once others hold their rounds.
     pub damaged: BTreeSet<PartName>,
     /// The store says which snapshot the head settled on.
@@ -51,7 +53,7 @@ impl Offsite {
                 // Nothing tells yet whether the head is new, or this disk.
                 return self.bucket.has_marker("store").await.map(|_| false);
             }
-            self.store_settlement().await?;
+            let settlement = self.store_settlement().await;
             if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
                 let volumes = self.db.volumes();
                 self.audit().await?;
@@ -65,15 +67,38 @@ impl Offsite {
             if self.findings.borrow().doubts_volumes {
                 self.audit_volumes().await?;
             }
-            let suspect = self.findings.borrow().suspects.first().copied();
-            match suspect {
-                Some(part) => self.examine(part).await?,
-                None => self.delete_replaced().await?,
-            }
-            self.report_lost().await?;
-            Ok(suspect.is_some())
+            settlement.and(self.delete_replaced().await).map(|()| false)
         })
         .await;
+    }
+
+    pub(super) async fn keep_repairing(&self) {
+        self.repeat("repairing history", async || {
+            let suspect = self.findings.borrow().suspects.first().copied();
+            let next = suspect.or(self.findings.borrow().unreadable.front().map(|it| it.0));
+            let is_read = match next {
+                Some(part) => self.examine_or_put_off(part).await,
+                None => Ok(false),
+            };
+            self.report_lost().await?;
+            Ok(is_read? || suspect.is_some())
+        })
+        .await;
+    }
+
+    /// False if it must be tried again after the others. Fails only if the whole store does.
+    async fn examine_or_put_off(&self, part: PartName) -> Result<bool> {
+        let error = self.examine(part).await.err();
+        let is_read = error.is_none();
+        if !is_read {
+            self.require_own_store().await?;
+        }
+        let Findings { suspects, unreadable, .. } = &mut *self.findings.borrow_mut();
+        suspects.remove(&part);
+        unreadable.retain(|it| it.0 != part);
+        unreadable.extend(error.map(|error| (part, error)));
+        self.report("reading a part", unreadable.front().map(|it| &it.1));
+        Ok(is_read)
     }
 
     /// A listing shows only names and sizes, and a read only the blocks that it wants.
@@ -92,7 +117,7 @@ impl Offsite {
             if let Some(&part) = left.last() {
                 let due =
                     Instant::now() + Duration::from_micros(part.bytes() / self.db.scrub_pace());
-                self.examine(part).await?;
+                self.examine_or_put_off(part).await?;
                 left.pop();
                 self.report("checking history", None);
                 sleep_until(due).await;
@@ -128,7 +153,8 @@ impl Offsite {
 
     async fn audit(&self) -> Result<()> {
         self.require_own_store().await?;
-        self.audit_volumes().await?;
+        // A store that refuses to delete, or to give a volume, must still be compared.
+        let (volumes, mut deleted) = (self.audit_volumes().await, Ok(()));
         // Without a checkpoint nothing is deleted, and the rest of the audit goes on.
         let first_kept = self.store_checkpoint().await;
         // In this order, as parts are stored meanwhile.
@@ -144,8 +170,8 @@ impl Offsite {
             let is_due = |it: &mut Listed| it.part.rounds().start / FOLDER_ROUNDS <= number;
             listed.extend(std::iter::from_fn(|| unnested.pop_if(is_due)));
             self.compare(stored, &listed);
-            if let Ok(first) = first_kept {
-                self.delete_expired(number, &listed, first).await?;
+            if let (Ok(first), Ok(())) = (&first_kept, &deleted) {
+                deleted = self.delete_expired(number, &listed, *first).await;
             }
         }
 
@@ -161,6 +187,7 @@ impl Offsite {
                 .await?;
         }
         self.report("keeping a checkpoint", first_kept.as_ref().err());
+        volumes.and(deleted)?;
         if first_kept.is_err() {
             gap = gap.min(AFTER_FAILED_CHECKPOINT);
         }

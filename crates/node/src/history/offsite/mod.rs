@@ -74,6 +74,7 @@ pub fn use_bucket(
             offsite.keep_uploading(),
             offsite.keep_restoring(),
             offsite.keep_auditing(),
+            offsite.keep_repairing(),
             offsite.follow_manifest(),
             offsite.keep_scrubbing(),
             offsite.serve(&wanted),

@@ -18,7 +18,8 @@ impl Holdings {
     }
 
     pub(super) fn withdraw_shelved(&mut self, rounds: Range<u64>) {
-        let borrowed = self.borrowed.iter().filter(|part| rounds.contains(&part.rounds().start));
+        let overlaps = |part: &&PartName| !super::intersection(&part.rounds(), &rounds).is_empty();
+        let borrowed = self.borrowed.iter().filter(overlaps);
         borrowed.copied().collect::<Vec<_>>().into_iter().for_each(|part| self.give_back(part));
         self.on_shelf(&rounds).into_iter().for_each(|rounds| self.held.remove(rounds));
     }
@@ -119,4 +120,15 @@ impl Holdings {
         }
         Vec::new()
     }
+}
+
+#[test]
+fn a_borrowed_part_that_reaches_into_a_lost_volume_is_given_back() {
+    let part = PartName::parse(&format!("{:012}-{:012}-0-3-{:016}.part", 8, 12, 0)).unwrap();
+    let (mut holdings, lost) = (Holdings::default(), BTreeSet::new());
+    holdings.set_shelved(with(RangeSet::new(), 1..20), &lost);
+    holdings.borrow(part);
+    holdings.set_shelved(with(RangeSet::new(), 1..10), &lost);
+    assert_eq!(holdings.ready_for_shelf(|_, _| true, |_, _| true, |_| true), []);
+    assert_eq!(*holdings.held(), with(RangeSet::new(), 1..10));
 }

@@ -23,6 +23,7 @@ pub(super) use errands::Errands;
 pub(super) use label::Volume;
 pub use label::VolumeName;
 
+use super::chores::step_next;
 use super::{Backlog, History, PartName};
 use crate::{Database, Disk};
 
@@ -114,11 +115,13 @@ impl Database {
     /// One step of the work on volumes. It blocks on the object store, so give it a thread of its own.
     pub fn tend_volumes(&self, objects: &Arc<dyn Objects>) -> io::Result<Backlog> {
         self.drop_shelved_runs();
-        let has_worked = self.give_up_needless()?
-            || self.drop_shelved_table(objects)?
-            || self.make_step(objects)?
+        let has_worked = step_next(&[
+            &|| self.give_up_needless(),
+            &|| self.drop_shelved_table(objects),
+            &|| self.make_step(objects),
             // Last, as a store may refuse every deletion.
-            || self.clear_waste(&**objects)?;
+            &|| self.clear_waste(&**objects),
+        ])?;
         Ok(if has_worked { Backlog::Some } else { Backlog::None })
     }
 

@@ -179,6 +179,8 @@ impl Database {
     pub(super) fn clear_waste(&self, objects: &dyn Objects) -> io::Result<bool> {
         let history = self.history();
         let Some(file) = history.volumes.waste.lock().first().cloned() else { return Ok(false) };
+        // If it fails, the others come first.
+        history.volumes.waste.lock().rotate_left(1);
         let (name, is_only_begun) = parse_waste(&file).expect("it was listed by its name");
         let exists = |name: &str| objects.get(name, 0..1).map(|found| found.is_some());
         // A backup may have been made while it was begun, and it may since have replaced others.
