@@ -48,7 +48,8 @@ test("a firm that has left blames nobody, and sees what it owned", async (contex
     await sees(all, "tr[data-tone=plain]", "left the head");
     const text = await headwater("status");
     assert.match(text, /condition +left the head[^]*owned +50 on leaving/);
-    const untruths = /owes? |awaited|waiting for|no link|not heard|step \d|Keep this|fill(ed|ing) in/i;
+    const untruths =
+      /owes? |awaited|waiting for|no link|not heard|step \d|Keep this|fill(ed|ing) in/i;
     assert.doesNotMatch(text + (await textOf(page, "#verdict")), untruths);
   };
   await showsThatItHasLeft();
@@ -73,11 +74,15 @@ test("a joiner is shown its own amendment, and not the one before", async (conte
   const [address, api] = await freeAddresses(2);
   const joiner = { config_file: inFolder(me, "../joiner/node.toml"), url: `http://${api}` };
   mkdirSync(inFolder(joiner, ""));
-  for (const key of ["head", "fuel", "funds"]) await headwater("keygen", inFolder(joiner, `${key}.key`));
+  for (const key of ["head", "fuel", "funds"])
+    await headwater("keygen", inFolder(joiner, `${key}.key`));
   const cards = [];
   for (const firm of [joiner, ...members]) {
     const [card, key] = [inFolder(firm, "card.json"), (name) => inFolder(firm, `${name}.key`)];
-    const listens = firm === joiner ? address : /^listen = "(.*)"/m.exec(readFileSync(firm.config_file, "utf8"))[1];
+    const listens =
+      firm === joiner
+        ? address
+        : /^listen = "(.*)"/m.exec(readFileSync(firm.config_file, "utf8"))[1];
     const { public_key } = JSON.parse(await headwater("keygen", "--show", key("funds"), "--json"));
     const keys = ["--head-key", key("head"), "--fuel-key", key("fuel"), "--funds", public_key];
     await headwater("card", "new", card, "--address", listens, ...keys);

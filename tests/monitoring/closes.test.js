@@ -57,7 +57,11 @@ test("a payout by an old snapshot is red, and names that snapshot", async (conte
   const page = await open(context, me.status_page);
   await sees(page, "#verdict[data-tone=bad]", "an old snapshot has won");
   await sees(page, "#explanation", `paid by snapshot ${old}, which is older than this member's`);
-  await sees(page, "#exit[data-tone=bad]", RegExp(`Paid out\\s*1,000,001[^]*by snapshot ${old}\\.`));
+  await sees(
+    page,
+    "#exit[data-tone=bad]",
+    RegExp(`Paid out\\s*1,000,001[^]*by snapshot ${old}\\.`),
+  );
   const paid = `paid out +1000001 .* by snapshot ${old};`;
   assert.match(await headwater("status"), RegExp(`ALARM +an old snapshot has won[^]*${paid}`));
 });

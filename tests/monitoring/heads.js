@@ -27,7 +27,9 @@ export async function startHead(context, size, ...options) {
     while (await isUp(member)) await pause();
   };
   const start = async (member, probe) => {
-    const node = spawn(process.env.HEADWATER_BIN, ["node", member.config_file], { stdio: "ignore" });
+    const node = spawn(process.env.HEADWATER_BIN, ["node", member.config_file], {
+      stdio: "ignore",
+    });
     const exited = once(node, "exit");
     member.pid = node.pid;
     restarted.push(() => (node.kill("SIGKILL"), exited));
@@ -44,7 +46,12 @@ export async function startHead(context, size, ...options) {
     },
     /** Runs a command as the main ledger's administrator. */
     control: (...command) =>
-      operator(me, net.ledger_url)("ledger", ...command, "--admin-token-file", inFolder(me, "../../ledger/admin.token")),
+      operator(me, net.ledger_url)(
+        "ledger",
+        ...command,
+        "--admin-token-file",
+        inFolder(me, "../../ledger/admin.token"),
+      ),
     start,
     restart,
     members: net.members,

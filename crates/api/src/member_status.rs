@@ -182,7 +182,8 @@ impl Status {
 
     /// It has left for good, so its node has nothing more to guard.
     pub fn is_released(&self) -> bool {
-        let is_paid = |it: &LedgerStatus| it.paid_height.is_some_and(|paid| paid <= it.final_height);
+        let is_paid =
+            |it: &LedgerStatus| it.paid_height.is_some_and(|paid| paid <= it.final_height);
         self.membership == Membership::Left
             && (self.amendment.is_none() || self.ledger.as_ref().is_some_and(is_paid))
     }

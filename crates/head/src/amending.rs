@@ -33,6 +33,12 @@ type Facts = (Vec<Manifest>, Option<(Manifest, Amounts)>, bool);
 /// They follow the [`Facts`] in a leaver's record. Release 0.8.0 wrote none.
 type LeaversFacts = (Vec<LeaversRisk>, OwnDeposits);
 
+/// Whether [`Amending::read`] gets all of that record.
+pub(crate) fn decodes(mut bytes: &[u8]) -> bool {
+    Facts::deserialize(&mut bytes).is_ok()
+        && (bytes.is_empty() || decode::<LeaversFacts>(bytes).is_ok())
+}
+
 pub(crate) struct Amending {
     known: Known,
     funds: PublicKey,

@@ -20,6 +20,11 @@ pub(crate) fn read<T: BorshDeserialize + Default>(
     (facts, keys.iter().map(|key| manifest.member_funded_by(key)).collect())
 }
 
+/// If not, [`read`] gives no facts.
+pub(crate) fn decodes<T: BorshDeserialize>(bytes: &[u8]) -> bool {
+    decode::<(T, Vec<PublicKey>)>(bytes).is_ok() || decode::<T>(bytes).is_ok()
+}
+
 #[cfg(test)]
 mod tests {
     use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};

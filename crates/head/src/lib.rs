@@ -31,6 +31,7 @@ mod barrier;
 mod by_member;
 mod executor;
 mod ledger;
+mod logged_facts;
 mod ports;
 
 mod votes;
@@ -58,6 +59,7 @@ pub use incarnation::{Incarnation, Succession};
 pub use interface::*;
 pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};
+pub use logged_facts::note_undecodable;
 pub use member::{GroupLog, GroupNews, Logged, Member, Outlook, Tip};
 pub use message::*;
 pub use notice::*;

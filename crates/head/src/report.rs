@@ -3,11 +3,12 @@
 mod outsiders;
 
 use headwater_api::{
-    Membership,    AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
-    Owed, PeerReport, Standing, Status,
+    AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
+    Membership, Owed, PeerReport, Standing, Status,
 };
 use headwater_format::{
-    Amounts, Asset, Certificate, Entry, HeadAsset, HeadOnLedger, Header, Phase as LedgerPhase, Refusal,
+    Amounts, Asset, Certificate, Entry, HeadAsset, HeadOnLedger, Header, Phase as LedgerPhase,
+    Refusal,
 };
 use headwater_lookout::Lapse;
 use headwater_mutants::mutant;

@@ -111,18 +111,24 @@ impl Listener {
         self.accept(router, pools, &TaskTracker::new(), stopping).await;
     }
 
-    async fn accept(&self, router: Router, pools: Pools, tasks: &TaskTracker, stopping: watch::Receiver<()>) {
-            loop {
-                let (socket, from) = next_connection(&self.socket).await;
-                let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
-                    continue;
-                };
-                let connection = Connection::new(&pools, from.ip(), visit);
-                let (router, stopping) = (router.clone(), stopping.clone());
-                let conversation = Conversation { connection, router, stopping };
-                let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
-                tasks.spawn(conversation.run(socket, tls));
-            }
+    async fn accept(
+        &self,
+        router: Router,
+        pools: Pools,
+        tasks: &TaskTracker,
+        stopping: watch::Receiver<()>,
+    ) {
+        loop {
+            let (socket, from) = next_connection(&self.socket).await;
+            let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
+                continue;
+            };
+            let connection = Connection::new(&pools, from.ip(), visit);
+            let (router, stopping) = (router.clone(), stopping.clone());
+            let conversation = Conversation { connection, router, stopping };
+            let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
+            tasks.spawn(conversation.run(socket, tls));
+        }
     }
 }
 

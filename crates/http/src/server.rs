@@ -2,8 +2,8 @@
 
 use std::{net::SocketAddr, path::Path};
 
-use headwater_files::read_toml;
 use headwater_api::ErrorCode;
+use headwater_files::read_toml;
 use serde::Deserialize;
 use tokio::sync::watch;
 

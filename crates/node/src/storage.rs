@@ -33,6 +33,7 @@ pub fn open(
     inputs: Inputs,
 ) -> Result<Stored> {
     let (mut log, db, mut summary) = open_store(config, head).context("`data`")?;
+    headwater_head::note_undecodable(&mut summary);
     if let Some(certificate) = kit_certificate.filter(|kit| kit.outranks(summary.best.as_deref())) {
         summary.best = Some(Arc::new(certificate));
     }

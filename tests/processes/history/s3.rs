@@ -174,7 +174,8 @@ async fn an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one() {
     let (s3, port) = start_s3("tester").await;
     let mut pair = Pair::start(|at| s3_at(port, at)).await;
     pair.trade_until(|pair| pair.left().len() >= 2).await;
-    let key_of = |name: &String| s3.lock().unwrap().objects.keys().find(|it| it.ends_with(name)).cloned();
+    let key_of =
+        |name: &String| s3.lock().unwrap().objects.keys().find(|it| it.ends_with(name)).cloned();
     let left = pair.left();
     let [cold, lost] = [&left[0], &left[1]].map(|name| key_of(name).unwrap());
     s3.lock().unwrap().cold = Some(cold);
@@ -185,9 +186,17 @@ async fn an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one() {
     s3.lock().unwrap().objects.remove(&lost);
     let first: u64 = left[1][..12].parse().unwrap();
     let is_stored_again = || async {
-        let _ = client.rounds(SnapshotsQuery { after: Some(first - 1), limit: Some(1), wait_ms: None }).await;
+        let _ = client
+            .rounds(SnapshotsQuery { after: Some(first - 1), limit: Some(1), wait_ms: None })
+            .await;
         let start = format!("/{first:012}-");
-        ensure!(s3.lock().unwrap().objects.keys().any(|it| it.contains(&start) && it.ends_with(".part")));
+        ensure!(
+            s3.lock()
+                .unwrap()
+                .objects
+                .keys()
+                .any(|it| it.contains(&start) && it.ends_with(".part"))
+        );
         Ok(())
     };
     wait_for(None, is_stored_again).await.unwrap();

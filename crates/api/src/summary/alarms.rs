@@ -65,7 +65,8 @@ impl NodeStatus {
             add(Tone::Bad, "a close needs your order", advice);
         }
         if status.amendment.as_ref().is_some_and(|it| it.waiting_for.contains(&status.member)) {
-            let advice = "This member's approval of an amendment is missing, or does not count yet.";
+            let advice =
+                "This member's approval of an amendment is missing, or does not count yet.";
             add(Tone::Warn, "an amendment waits for this member", advice);
         }
         if let Some(advice) = self.history.possible_loss().filter(|_| !self.has_paid()) {
@@ -90,9 +91,16 @@ impl NodeStatus {
         let (held, own) = (ledger.closed_on?, self.member.certified?);
         let older = format!("snapshot {held}, which is older than this member's {own}");
         let (brief, advice) = match ledger.window_blocks_left {
-            None => ("an old snapshot has won", format!("paid by {older}. The later ones are undone")),
-            Some(0) => ("an old snapshot is winning", format!("holds {older}, and the window has run out")),
-            Some(_) => ("the close is stale", format!("holds {older}. A contest must land within the window")),
+            None => {
+                ("an old snapshot has won", format!("paid by {older}. The later ones are undone"))
+            }
+            Some(0) => {
+                ("an old snapshot is winning", format!("holds {older}, and the window has run out"))
+            }
+            Some(_) => (
+                "the close is stale",
+                format!("holds {older}. A contest must land within the window"),
+            ),
         };
         Some((brief, format!("The main ledger {advice}.")))
     }

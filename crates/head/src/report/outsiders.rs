@@ -12,7 +12,8 @@ impl Report<'_> {
         let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
         let newest = best.map(|it| &it.header).or(on_ledger.map(|it| &it.certificate.header));
         let is_before_joining = |edition| {
-            edition < manifest.edition() && self.amending.place_under(manifest.at(edition)).is_none()
+            edition < manifest.edition()
+                && self.amending.place_under(manifest.at(edition)).is_none()
         };
         match newest.map(Header::edition_after) {
             _ if self.life.has_left() => Membership::Left,

@@ -20,7 +20,9 @@ impl Database {
         let (mut fetched, holdings) = (history.fetched.lock(), history.holdings.lock());
         // No store takes an unproven part, so there is no use in waiting for that.
         fetched.retain(|it| {
-            holdings.local().has(*it) && !holdings.stored().has(*it) && !unproven.overlaps(&it.rounds())
+            holdings.local().has(*it)
+                && !holdings.stored().has(*it)
+                && !unproven.overlaps(&it.rounds())
         });
         fetched.iter().map(PartName::bytes).sum()
     }

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use rangemap::RangeSet;
 
+use super::chores::step_next;
 use super::holdings::{intersection, with};
 use super::keys::{Posting, post};
-use super::chores::step_next;
 use super::run::{Postings, Run, RunWriter};
 use super::{Backlog, HistoryError};
 use crate::Database;
@@ -30,7 +30,8 @@ impl Database {
     /// One step of the work on history that can wait: merging the index, making again what it has
     /// lost, and rewriting damaged parts. It may run beside [`Database::write_history`].
     pub fn tidy_history(&self) -> io::Result<Backlog> {
-        let (merging, backlog) = (RefCell::new(self.history().merging.lock()), Cell::new(Backlog::Some));
+        let (merging, backlog) =
+            (RefCell::new(self.history().merging.lock()), Cell::new(Backlog::Some));
         let merge = || {
             backlog.set(self.merge_runs(&mut merging.borrow_mut())?);
             Ok(backlog.get() != Backlog::None)

@@ -305,7 +305,9 @@ fn a_new_disk_fills_in_no_faster_than_its_store_takes_the_parts() {
             assert!(!new.db.awaits_object_store());
         }
         let few = wanted.start.max(wanted.end.saturating_sub(10))..wanted.end;
-        let Offer::Part(part) = past.head.db.offer_history(few).unwrap() else { panic!("it has all") };
+        let Offer::Part(part) = past.head.db.offer_history(few).unwrap() else {
+            panic!("it has all")
+        };
         assert_eq!(take_offer(&new.db, &part), Filled::Some);
         assert!(local_bytes(&new) <= TINY.history_bytes);
     }
