@@ -12,11 +12,10 @@ async function payAndVanish({ me, members: [, payer], as, kill }) {
   const [kit, file] = [await read(payer, "exit-kit"), inFolder(payer, "old-kit.json")];
   writeFileSync(file, JSON.stringify(kit));
   const keys = ["--key", payer.key_file, "--fuel-key", inFolder(payer, "fuel.key")];
-  const exit = (...options) => as(payer)("exit", file, ...keys, "--json", ...options);
-  const { snapshot } = JSON.parse(await exit("--dry-run"));
+  const exit = () => as(payer)("exit", file, ...keys, "--yes");
   await as(payer)("pay", me.address, "4000");
   await kill(payer);
-  return { exit: () => exit("--yes"), old: snapshot };
+  return { exit, old: kit.certificate.header.number };
 }
 
 test("a stale close is red until the contest has landed", async (context) => {
@@ -30,8 +29,8 @@ test("a stale close is red until the contest has landed", async (context) => {
   const exited = exit();
   await until(async () => {
     await control("mine", "1");
-    const { tip } = JSON.parse(await headwater("ledger", "info", "--json"));
-    await until(async () => (await ledger()).height === tip.height);
+    const { height } = JSON.parse(await headwater("ledger", "info", "--json"));
+    await until(async () => (await ledger()).height === height);
     return (await ledger()).window_blocks_left !== null;
   });
   await sees(page, "#verdict[data-tone=bad]", "Closing, but the close is stale");

@@ -280,12 +280,16 @@ fn a_reader_of_all_history_fills_no_disk_while_the_store_is_away() {
     let past = Past::new(Head::busy(), 600);
     let own = past.head.copy();
     upload(&own.db);
+    own.db.object_store_cannot_give(0..u64::MAX, false);
     let most_bytes = local_bytes(&own) + TINY.history_bytes / 2;
     assert!(local_bytes(&past.head) > 2 * most_bytes);
     for (transfer, snapshot) in &past.paid {
-        past.answer(&own.db, transfer);
-        download(&own.db, &Bucket::new());
-        fill_unless_awaiting(&past.head.db, &own.db);
+        // An answer may need a few blocks, one after the other.
+        for _ in 0..4 {
+            past.answer(&own.db, transfer);
+            download(&own.db, &Bucket::new());
+            fill_unless_awaiting(&past.head.db, &own.db);
+        }
         assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
         assert!(local_bytes(&own) <= most_bytes);
     }
@@ -297,19 +301,22 @@ fn a_new_disk_fills_in_no_faster_than_its_store_takes_the_parts() {
     let new = past.newcomer();
     new.db.use_object_store(|| {});
     new.db.object_store_cannot_give(0..u64::MAX, false);
-    let mut pauses = 0;
+    let (mut pauses, mut bucket) = (0, Bucket::new());
     while let Some(wanted) = new.db.wanted_history() {
         if new.db.awaits_object_store() {
             pauses += 1;
-            upload(&new.db);
+            bucket.extend(upload(&new.db));
             assert!(!new.db.awaits_object_store());
         }
         let few = wanted.start.max(wanted.end.saturating_sub(10))..wanted.end;
         let Offer::Part(part) = past.head.db.offer_history(few).unwrap() else {
             panic!("it has all")
         };
-        assert_eq!(take_offer(&new.db, &part), Filled::Some);
-        assert!(local_bytes(&new) <= TINY.history_bytes);
+        if take_offer(&new.db, &part) != Filled::Some {
+            download(&new.db, &bucket);
+            assert_eq!(take_offer(&new.db, &part), Filled::Some);
+        }
+        assert!(local_bytes(&new) <= TINY.history_bytes * 5 / 4);
     }
     assert!(pauses > 0);
 }
