@@ -1406,6 +1406,8 @@ components:
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
+        peers_proposing_end: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        fuel_address: { type: [string, "null"], description: "Where to pay this member's fuel key, on the main ledger." }
         edition:
           description: That of the manifest by which this status numbers the members. The first is 0.
           $ref: "#/components/schemas/Count"

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_chore_that_fails_is_reported_and_holds_up_no_other` has the store's lists. The node's timed chores have no test of their own, and were checked with the tester's case on real processes.
+**Tests.** `a_chore_that_fails_is_reported_and_holds_up_no_other` and `the_trash_is_emptied_while_the_last_part_cannot_be_ended`.

@@ -60,6 +60,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
     }
+    rows.extend(node.who_else_proposes_end().map(|sentence| ("ending", sentence)));
     let Status { saved, signed, history_from, open_transfers, .. } = status;
     rows.push(("snapshot", format!("{saved} saved, {signed} signed")));
     rows.extend(status.ledger.iter().flat_map(|ledger| ledger_rows(node, ledger)));

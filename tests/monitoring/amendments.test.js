@@ -102,3 +102,13 @@ test("a joiner is shown its own amendment, and not the one before", async (conte
   assert.doesNotMatch(await textOf(page, "#verdict"), /owes? |awaited|no link|step 5/);
   await sees(page, "#exit", "Not known");
 });
+
+test("two firms that approve different manifests are told so", async (context) => {
+  const head = await startHead(context, 2);
+  const { me, members, as } = head;
+  for (const [place, member] of members.entries()) {
+    const term = ["--term", `window-blocks=${400 + place}`];
+    await as(member)(...(await propose(head, inFolder(member, "next.json"), ...term)));
+  }
+  await sees(await open(context, me.status_page), "#explanation", "approved another manifest");
+});

@@ -86,3 +86,10 @@ test("a close that needs an order is in the headline and the row", async (contex
   await sees(page, "#verdict[data-tone=bad]", /a close needs your order[^]*headwater close/);
   await sees(all, "tr[data-tone=bad]", "a close needs your order");
 });
+
+test("a peer's proposal to end the head is shown", async (context) => {
+  const { me, members, headwater, as } = await startHead(context, 2);
+  await as(members[1])("close", "--cooperative", "--yes");
+  await sees(await open(context, me.status_page), "#explanation", "Member 1 proposes to end");
+  assert.match(await headwater("status"), /ending +Member 1 proposes/);
+});

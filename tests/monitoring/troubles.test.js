@@ -147,6 +147,7 @@ test("a failing history store and low fuel are in the headline and the row", asy
   const key = inFolder(me, "fuel.key");
   await assert.rejects(headwater("deposit", nearlyAll, "--key", key, "--timeout", "3"));
   await sees(page, "#headline", /: fuel is low/);
+  await sees(page, "#explanation", /on the main ledger, at hw1\w+\./);
   await sees(all, "tr[data-tone=bad]", "fuel is low");
   await looksWhole(page, "fuel");
 });

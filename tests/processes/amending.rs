@@ -243,6 +243,9 @@ async fn start_joiner(net: &Net, folder: &Path, api: &str, stayers: &[usize]) ->
     run(folder, &format!("configure card.json {cards} {} --api {api}", ledger(net)));
     fuel(net, &folder.join("fuel.key")).await;
     let settings = folder.join("node.toml").display().to_string();
+    std::fs::create_dir_all(folder.join("store")).unwrap();
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(&settings, text + "\n[history]\nfolder = 'store'\n").unwrap();
     let process = background(&["node", &settings], &folder.join("log"));
     let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
     let client = Client::new(format!("http://{api}").as_str(), &token, None).unwrap();
@@ -296,6 +299,11 @@ async fn one_firm_leaves_and_another_joins() {
     wait_for(Some(&process), is_saved).await.unwrap();
     let log_of = |process: &Process| std::fs::read_to_string(process.log()).unwrap();
     assert!(!log_of(&process).contains("has lost data"));
+    let uses_its_store = || async {
+        anyhow::ensure!(folder.join("store").read_dir()?.next().is_some(), "its store is empty");
+        Ok(())
+    };
+    wait_for(Some(&process), uses_its_store).await.unwrap();
     assert!(log_of(net.member(member(0))).matches("manifests differ").count() <= 2);
     replace_disk(&net, 0).await;
     check_papers(&net, &paid).await;

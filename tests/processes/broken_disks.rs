@@ -173,9 +173,8 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
     }
 }
 
-#[tokio::test]
-async fn a_node_that_cannot_read_its_newest_segment_says_so_and_goes_on_once_it_can() {
-    let (net, saved) = stopped_pair().await;
+/// Returns once member 0 answers. Gives each segment's path, and where it is meanwhile.
+async fn start_on_unreadable_log(net: &Net) -> Vec<(PathBuf, PathBuf)> {
     let files = net.data_folder(member(0)).read_dir().unwrap().map(Result::unwrap);
     let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
     let moves = Vec::from_iter(segments.map(|it| (it.path(), net.root().join(it.file_name()))));
@@ -186,12 +185,33 @@ async fn a_node_that_cannot_read_its_newest_segment_says_so_and_goes_on_once_it_
     }
     let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
     node.start().unwrap();
-    let says_why = || async {
-        let error = client.status().await.unwrap_err().to_string();
-        anyhow::ensure!(error.contains("data folder") && error.contains("headwater exit"), error);
-        Ok(())
+    let answers = || async {
+        match client.status().await {
+            Ok(_) | Err(headwater_client::Error::Api(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     };
-    wait_for(Some(node), says_why).await.unwrap();
-    moves.iter().for_each(|(segment, away)| fs::rename(away, segment).unwrap());
-    assert!(certified(&net, node).await >= Some(saved));
+    wait_for(Some(node), answers).await.unwrap();
+    moves
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_read_its_newest_segment_says_so_and_goes_on_once_it_can() {
+    let (net, saved) = stopped_pair().await;
+    let moves = start_on_unreadable_log(&net).await;
+    let error = net.client(member(0)).unwrap().status().await.unwrap_err().to_string();
+    assert!(error.contains("data folder") && error.contains("headwater exit"), "{error}");
+    for (segment, away) in moves {
+        fs::rename(away, segment).unwrap();
+    }
+    assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no status while the log cannot be read")]
+async fn a_node_that_cannot_read_its_newest_segment_gives_its_status() {
+    let (net, _) = stopped_pair().await;
+    start_on_unreadable_log(&net).await;
+    let status = net.client(member(0)).unwrap().status().await;
+    assert!(status.is_ok(), "known issue: no status while the log cannot be read");
 }

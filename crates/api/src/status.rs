@@ -29,6 +29,9 @@ pub struct NodeStatus {
     /// The token is limited to some accounts, so the firm's and the head's figures are zeroed.
     #[serde(default)]
     pub is_limited: bool,
+    /// Where to pay this member's fuel key, on the main ledger.
+    #[serde(default)]
+    pub fuel_address: Option<headwater_format::Address>,
     /// Another head that has not settled has this member's fuel key.
     #[serde(default)]
     pub shares_fuel_key: bool,

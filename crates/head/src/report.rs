@@ -160,7 +160,11 @@ impl Report<'_> {
         });
         let refuses_transfers = matches!(self.refusing(), Refusing::All(_));
         let status = self.amending.status(header, &proposed, sealed)?;
-        Some(AmendmentStatus { refuses_transfers, ..status })
+        let rival = proposed.iter().flatten().find(|it| it.manifest != status.manifest);
+        let rival = rival.filter(|_| !status.waiting_for.is_empty()).map(|it| {
+            format!("a member has approved another manifest, {}", it.manifest.fingerprint())
+        });
+        Some(AmendmentStatus { refuses_transfers, obstacle: status.obstacle.or(rival), ..status })
     }
 
     fn has_reserve(&self) -> bool {
@@ -396,6 +400,9 @@ impl Report<'_> {
             withdrawals_in_transit: in_transit.of(Asset::COIN),
             assets: known.at(edition).assets.iter().map(asset_status).collect(),
             proposes_end: self.proposes_end,
+            peers_proposing_end: (self.identity.peers())
+                .filter(|&peer| waits && self.executor.said().by(peer).is_some_and(|it| it.end))
+                .collect(),
             edition,
             amendment: match membership {
                 Membership::Joining => self.joiners_amendment(),

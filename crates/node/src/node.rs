@@ -180,6 +180,8 @@ async fn start(
         storage::first_round_since_upgrade(&config.data, stored.db.rounds().end);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
+    let (db, funds) = (stored.db.clone(), seat.members[member].keys.funds);
+    tokio::spawn(crate::history::allow_new_store(db, ledger.clone(), seat.clone(), funds));
 
     let now = clock::now();
     let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);

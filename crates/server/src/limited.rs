@@ -100,7 +100,7 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
 pub fn hide_figures(status: &mut NodeStatus) {
     status.stages.clear();
     (status.recent, status.link_bytes_sent, status.disk, status.history) = Default::default();
-    status.upgrade = None;
+    (status.upgrade, status.fuel_address) = (None, None);
     status.is_limited = true;
     let member = &mut status.member;
     (member.exit_amount, member.withdrawals_in_transit) = (0, 0);

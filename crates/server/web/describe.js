@@ -2,6 +2,8 @@
 
 const LOW_DISK_SHARE = 0.1;
 const LOW_DISK_DAYS = 7;
+/** A forecast beyond this says nothing. */
+const MANY_DAYS = 1000;
 const GIB = 2 ** 30;
 const UNKNOWN = { value: "–", note: "Not known" };
 
@@ -167,7 +169,7 @@ function space({ free_bytes, total_bytes }, { bytes, days_until_full }) {
   const note =
     `${Math.floor(100 * share)}% of ${rough(total_bytes / GIB)} GiB\n` +
     `History: ${rough(bytes / GIB)} GiB` +
-    (days_until_full === null ? "" : `\nFull in ${rough(days_until_full)} days`);
+    ((days_until_full ?? Infinity) >= MANY_DAYS ? "" : `\nFull in ${rough(days_until_full)} days`);
   const isLow = share < LOW_DISK_SHARE || (days_until_full ?? Infinity) < LOW_DISK_DAYS;
   return isLow ? { value, note: `Low: ${note}`, tone: "warn" } : { value, note };
 }

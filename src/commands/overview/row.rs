@@ -78,12 +78,19 @@ impl Row {
                 .or(close)
                 .map(|(what, it)| format!("{what} in {}{as_of}", left(it)))
                 .unwrap_or_default(),
-            fuel: (ledger.filter(|_| !node.is_limited).map(|it| it.fuel.to_string()))
+            fuel: (ledger.filter(|_| !node.is_limited).map(|it| with_separators(it.fuel)))
                 .unwrap_or_default(),
             disk: node.disk.map(|disk| free(disk.free_bytes)).unwrap_or_default(),
             note: notes.join("; "),
             ..self
         }
+    }
+}
+
+fn with_separators(number: u64) -> String {
+    match number {
+        ..1000 => number.to_string(),
+        _ => format!("{},{:03}", with_separators(number / 1000), number % 1000),
     }
 }
 
@@ -112,4 +119,28 @@ pub fn table(rows: &[Row]) -> String {
         cells.collect::<String>().trim_end().to_owned()
     };
     lines.iter().map(padded).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As a node of that release sent it.
+    fn old_status() -> NodeStatus {
+        serde_json::from_str(include_str!("status-0.7.0.json")).unwrap()
+    }
+
+    #[test]
+    fn a_node_of_0_7_0_is_read() {
+        let row = Row::new(0, &News { name: "Pool".into(), status: Ok(old_status()) });
+        assert_eq!([row.condition, row.fuel], ["saving", "1,119,999"]);
+    }
+
+    #[test]
+    fn a_stall_with_no_other_cause_names_the_obstacle() {
+        let mut node = old_status();
+        (node.member.condition, node.member.stall_ms) = (Condition::Stalled, 2000);
+        node.member.obstacle = Some("the watchtower is not ready".into());
+        assert_eq!(node.summary().headline, "Stalled: the watchtower is not ready");
+    }
 }

@@ -371,3 +371,13 @@ async fn a_standby_hands_its_pending_trades_to_its_partner_unchanged() {
         assert_eq!(partner.call(Method::POST, path, order).await["status"], "saved");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a wallet's status shows only the coin")]
+async fn a_wallets_status_shows_every_asset() {
+    let pair = Pair::new().await;
+    let url = format!("{}/v1/status", pair.takers.url.lock().unwrap());
+    let reply = reqwest::Client::new().get(url).bearer_auth(&pair.takers.token).send().await;
+    let status = reply.unwrap().error_for_status().unwrap().text().await.unwrap();
+    assert!(status.contains("EUR"), "known issue: a wallet's status shows only the coin");
+}

@@ -38,7 +38,12 @@ impl NodeStatus {
             add(Tone::Bad, "the group has no leader", "Two of its nodes must reach each other.");
         }
         if status.ledger.as_ref().is_some_and(|ledger| ledger.needs_fuel) {
-            add(Tone::Bad, "fuel is low", "Pay this member's fuel key on the main ledger.");
+            let at = self.fuel_address.map(|it| format!(", at {it}")).unwrap_or_default();
+            add(
+                Tone::Bad,
+                "fuel is low",
+                &format!("Pay this member's fuel key on the main ledger{at}."),
+            );
         }
         if self.shares_fuel_key && !self.has_paid() {
             let advice = "The fuel key also serves another head, and both count the same reserve. \

@@ -234,6 +234,15 @@ impl NodeStatus {
         owing(owed, Self::subject).into_iter().chain(said).map(|it| it + ".").collect()
     }
 
+    pub fn who_else_proposes_end(&self) -> Option<String> {
+        let peers = Some(&self.member.peers_proposing_end).filter(|it| !it.is_empty())?;
+        let verb = if peers.len() == 1 { "proposes" } else { "propose" };
+        Some(format!(
+            "{} {verb} to end the head. To agree, run `headwater close --cooperative`.",
+            self.subject(peers)
+        ))
+    }
+
     pub fn who_is_last(&self) -> Option<String> {
         let last = self.member.lateness.first()?;
         let (name, by_ms) = (self.subject(&[last.member]), last.by_us as f64 / 1000.0);
@@ -252,6 +261,7 @@ impl NodeStatus {
             self.close_in_words(),
             self.amendment_in_words(),
             self.upgrade_in_words(),
+            self.who_else_proposes_end(),
             (missing > 0)
                 .then(|| format!("History is being filled in: {missing} snapshots to go.")),
             (status.proposes_end && status.closed_by.is_empty() && !self.has_paid())

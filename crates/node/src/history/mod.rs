@@ -3,6 +3,7 @@
 mod balances;
 mod bucket;
 mod config;
+mod joining;
 mod listing;
 mod offsite;
 
@@ -17,6 +18,7 @@ use tracing::{info, warn};
 
 pub(crate) use bucket::Bucket;
 pub use config::HistoryConfig;
+pub(crate) use joining::allow_new_store;
 pub(crate) use offsite::use_bucket;
 
 use crate::{clock, threads};

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{ErrorCode, GroupStatus, Membership, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
-use headwater_format::Manifest;
+use headwater_format::{Address, Manifest};
 
 use crate::app::{App, Routes, Shared};
 use crate::problem::{Problem, Result};
@@ -42,8 +42,13 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         Membership::Left => 0,
         _ => app.gauge.missing_snapshots(&app.backend.db, &member),
     };
+    let manifest = app.backend.manifest();
+    let card = manifest.at(member.edition).members.get(member.member);
+    // A joiner's manifest may not be known to the head yet.
+    let card = card.filter(|_| member.edition <= manifest.edition());
     Ok(NodeStatus {
         member,
+        fuel_address: card.map(|it| Address::owner_only(it.keys.fuel)),
         names: app.backend.names.borrow().clone(),
         version,
         release: app.backend.release.clone(),

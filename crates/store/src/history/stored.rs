@@ -45,8 +45,8 @@ impl Database {
         self.set_store_marker(&format!("{}{NEW}", self.draw_store_marker()))
     }
 
-    /// The head has no snapshot yet, so no earlier disk can have stored a part.
-    pub(crate) fn mark_as_first(&self) -> io::Result<()> {
+    /// The member has signed no round yet, so no earlier disk can have stored a part that it needs.
+    pub fn mark_as_first(&self) -> io::Result<()> {
         self.change_store_marker(|old| Some(format!("{}{FIRST}", old?.strip_suffix(NEW)?)))
     }
 

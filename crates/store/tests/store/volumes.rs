@@ -397,3 +397,21 @@ fn rounds_that_a_new_disk_has_indexed_again_make_no_kept_balance_zero() {
     let next = kept(101).unwrap();
     assert!(next.is_none_or(|(snapshot, amount)| snapshot == amount), "{next:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: peers cannot stand in for a volume")]
+fn peers_stand_in_for_a_volume_while_the_store_is_away() {
+    let rig = Rig::new();
+    rig.bucket.calls_left.store(0, Relaxed);
+    let (transfer, snapshot) = &rig.peer.paid[0];
+    for _ in 0..10 {
+        rig.peer.answer(rig.db(), transfer);
+        rig.serve();
+        fill(&rig.peer.head.db, rig.db());
+    }
+    assert_eq!(
+        rig.peer.answer(rig.db(), transfer),
+        Answer::Saved { snapshot: *snapshot },
+        "known issue: peers cannot stand in for a volume"
+    );
+}
