@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_chore_that_fails_is_reported_and_holds_up_no_other` and `the_trash_is_emptied_while_the_last_part_cannot_be_ended`.
+**Tests.** `a_chore_that_fails_is_reported_and_holds_up_no_other` has the store's lists. The node's timed chores have no test of their own, and were checked with the tester's case, which needs a small file system. A test that put a folder in place of the ended part's draft did not bring the fault about.

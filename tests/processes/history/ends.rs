@@ -109,24 +109,3 @@ async fn an_archive_takes_nothing_past_its_settlement_and_says_so() {
     std::fs::remove_file(books.join(SETTLEMENT_FILE)).unwrap();
     assert!(run(&folder, &save)["last"].as_u64() > Some(pair.first.1));
 }
-
-#[tokio::test]
-async fn the_trash_is_emptied_while_the_last_part_cannot_be_ended() {
-    let mut pair = Pair::start(store_in).await;
-    pair.trade(20).await;
-    let history = pair.net.data_folder(member(0)).join("history");
-    std::fs::create_dir_all(history.join("headwater-draft-ended")).unwrap();
-    pair.until(|| stored_folder(&pair.net).join("manifest.json").exists()).await;
-    let mount = super::stores::unmount(&pair.net);
-    let bytes =
-        || files_in(&history, ".part").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
-    pair.trade_until(|_| bytes() > 13 << 20).await;
-    let client = pair.net.client(member(0)).unwrap();
-    client.close(pair.net.plan().manifests[0].head_id()).await.unwrap();
-    pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    pair.wait_for_trouble("history cannot be written").await;
-    assert!(pair.left().is_empty());
-    mount();
-    let has_trash = || files_in(&history, "").iter().any(|it| name(it).starts_with("trash-"));
-    pair.until(|| !pair.left().is_empty() && !has_trash()).await;
-}
