@@ -55,7 +55,16 @@ const tower = await scrapeService(watch, null, /tower_ready 0/);
 const healthy = await scrapeMe(/condition="saving"} 1[^]*group_slack\S* 1/);
 let stalled, paying;
 await whilePaused(third, async () => {
-  const payer = ["--url", me.url, "--token-file", me.token_file, "--key", me.key_file];
+  const payer = [
+    "--url",
+    me.url,
+    "--token-file",
+    me.token_file,
+    "--manifest",
+    me.manifest_file,
+    "--key",
+    me.key_file,
+  ];
   paying = promisify(execFile)(process.env.HEADWATER_BIN, ["pay", payee.address, "1", ...payer]);
   stalled = await scrapeMe(
     /condition="stalled"} 1[^]*waiting_for{member="2"} 1[^]*closes_in_blocks/,

@@ -94,7 +94,10 @@ test("long names leave the notes in view, and a silent node's URL is named", asy
 test("the command prints the same, and names a mistake in the list", async (context) => {
   const lines = (await headwater("overview", listHeads(context, heads))).trimEnd().split("\n");
   assert.equal(lines.length, HEADS + 1);
-  assert.match(lines[1], /Pool<\/b> +stalled +member 1 +\d{1,3}(,\d{3})+ +(\d+ GiB|.*its figures are old)/);
+  assert.match(
+    lines[1],
+    /Pool<\/b> +stalled +member 1 +\d{1,3}(,\d{3})+ +(\d+ GiB|.*its figures are old)/,
+  );
   assert.doesNotMatch(lines.join("\n"), /history is failing/);
   const mistaken = [pools[0], ["Lost", { ...sound, token_file: "none" }]];
   await assert.rejects(headwater("overview", listHeads(context, mistaken)), /`heads\[1\]`.*none/);

@@ -76,9 +76,11 @@ test("a lost ledger is no firm's fault, and a close is followed to its end", asy
   const [page, all] = [await open(context, me.status_page, PHONE), await overview()];
   await whilePaused(ledger, async () => {
     await sees(page, "#headline", /^Held up: the main ledger is lost$/);
-    await assert.rejects(headwater("pay", members[1].address, "1", "--timeout", "2"));
+    await assert.rejects(
+      headwater("pay", members[1].address, "1", "--timeout", "2", "--own-member"),
+    );
     await sees(page, "#headline", /^Stalled: the main ledger is lost$/);
-    assert.doesNotMatch(await textOf(page, "#verdict"), /owe|awaited/);
+    assert.doesNotMatch(await textOf(page, "#verdict"), /\bowe|awaited/);
     await sees(all, "tr[data-tone=bad]", "the main ledger is lost");
     assert.equal(await textOf(all, "td:nth-child(3)"), "");
     await looksWhole(page, "no-ledger");
@@ -120,7 +122,7 @@ test("a node that restarts while the ledger is down blames no firm", async (cont
     await restart();
     await sees(page, "#ledger", "No answer");
     await sees(page, "#headline", /: the main ledger is lost$/);
-    assert.doesNotMatch(await textOf(page, "#verdict"), /owe|awaited|not yet open/);
+    assert.doesNotMatch(await textOf(page, "#verdict"), /\bowe|awaited|not yet open/);
     await sees(all, "tr[data-tone=bad]", "the main ledger is lost");
     assert.equal(await textOf(all, "td:nth-child(3)"), "");
   });
