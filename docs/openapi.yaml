@@ -529,7 +529,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/CloseOrder" } } }
       responses:
         "200":
-          description: The order is on the member's disk
+          description: The order is in force, and on the member's disk unless the reply warns that a restart may undo it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/end:
