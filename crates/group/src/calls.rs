@@ -14,6 +14,7 @@ use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::dispatch::Dispatch;
+use crate::gate::rests_on_state;
 use crate::recalls::Recalls;
 use crate::timing::{LAST_TRY_US, LONGEST_ALONE_US, WORKING_US};
 
@@ -62,6 +63,8 @@ pub(crate) struct Calls {
     open: BTreeMap<Ticket, Open>,
     open_bytes: usize,
     unsent: Vec<Ticket>,
+    /// How many leaders may have had each open order.
+    order_sends: BTreeMap<Ticket, u32>,
     /// Refused, though an earlier leader may have put them in a round.
     retries: Vec<Ticket>,
     retry_at_us: u64,
@@ -89,6 +92,7 @@ impl Calls {
             open: BTreeMap::new(),
             open_bytes: 0,
             unsent: Vec::new(),
+            order_sends: BTreeMap::new(),
             retries: Vec::new(),
             retry_at_us: 0,
             retry_gaps: RETRY_GAPS.build(),
@@ -226,7 +230,12 @@ impl Calls {
         for ticket in self.unsent.drain(..) {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
-                (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
+                (Some(Open::Request(it)), _) => {
+                    if it.is_proposal() && route != Route::Alone {
+                        *self.order_sends.entry(ticket).or_default() += 1;
+                    }
+                    runs.push(Calling::Request(ticket, it.clone()));
+                }
                 (Some(Open::Transfer { bytes, sender, sends, .. }), run) => {
                     *sends = sends.saturating_add(1);
                     match run {
@@ -247,6 +256,11 @@ impl Calls {
     /// This node's member has dropped its calls, and the route may be the same as before.
     pub fn on_role_changed(&mut self) {
         (self.route, self.answered_us) = (None, None);
+    }
+
+    /// This node was deposed before its member got that request.
+    pub fn on_undelivered(&mut self, ticket: Ticket) {
+        self.order_sends.entry(ticket).and_modify(|sends| *sends = sends.saturating_sub(1));
     }
 
     /// No leader will have anything more to tell this node.
@@ -304,7 +318,7 @@ impl Calls {
                 // One that is in the log is never refused. Another may lack an input only because
                 // the transfer before it was turned away.
                 Answer::Refused(it @ Refusal::Invalid(_)) => {
-                    *is_pending || (it.can_retry() && !mutant("refuse-a-resend-for-its-input"))
+                    *is_pending || (rests_on_state(it) && !mutant("refuse-a-resend-for-its-input"))
                 }
                 Answer::Refused(_) => true,
                 _ => false,
@@ -331,7 +345,14 @@ impl Calls {
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Dispatch) {
         let Some(Open::Request(request)) = self.open.remove(&ticket) else { return };
+        let own_send = u32::from(self.route.is_some_and(|it| it != Route::Alone));
+        let was_elsewhere = self.order_sends.remove(&ticket) > Some(own_send);
         match reply {
+            // A refusal says that nothing was done, which only the earlier leader could know.
+            Reply::Failed(_) if was_elsewhere && !mutant("refuse-an-order-in-doubt") => {
+                let reply = Reply::Failed(Failure::InDoubt);
+                out.pass_on(Effect::Reply { ticket, reply });
+            }
             reply if self.recalls.keep_reply(ticket, &request, &reply) => {}
             // Whoever asks for a barrier goes on to read this node's own history.
             Reply::Read { snapshot, value: ReadValue::Barrier } if snapshot > self.saved => {

@@ -262,14 +262,16 @@ impl Content {
         records.push(Record::Skipped { replaces: true, transfers: skipped });
         records.extend(close_reason.map(Record::CloseReason));
         records.extend(closing.then_some(Record::Closing));
-        records.extend(ending.then_some(Record::Ending));
+        // A deposed leader's log may have an order that was never committed.
+        let clears = !mutant("keep-uncommitted-orders");
+        records.extend(ending.then_some(Record::Ending).or(clears.then_some(Record::NotEnding)));
         let owed = least_to_publish.filter(|_| !mutant("image-without-loss"));
         records.extend(owed.map(Record::Publish));
         records.extend(marks.map(Record::Marks));
         records.push(Record::Postponed(postponed));
         records.push(Record::Refusable(refusable));
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
-        records.extend(amending.map(Record::Amending));
+        records.extend(amending.or(clears.then(Vec::new)).map(Record::Amending));
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
         records
@@ -306,13 +308,14 @@ impl Content {
             Record::CloseReason(why) => new_if(Some(&*why) != facts.close_reason.as_ref()),
             Record::Closing => new_if(!facts.closing),
             Record::Ending => new_if(!facts.ending),
+            Record::NotEnding => new_if(facts.ending),
             Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Refusable(all) => new_if(*all != facts.refusable),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
-            Record::Amending(all) => new_if(Some(&*all) != facts.amending.as_ref()),
+            Record::Amending(all) => new_if(all[..] != *facts.amending.as_deref().unwrap_or_default()),
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use headwater_format::{Answer, Refusal};
+use headwater_format::{Answer, Invalid, Refusal};
 use headwater_head::{Event, LinkId, Ticket};
 use headwater_mutants::mutant;
 
@@ -39,6 +39,10 @@ impl Gate {
             Event::Request { request, .. } if request.is_read() && !mutant("read-unconfirmed") => {
                 consensus.confirm()
             }
+            // One that changes nothing here needs no commit, and a later leader may know better.
+            Event::Request { request, .. } if request.is_proposal() && !mutant("order-unconfirmed") => {
+                consensus.confirm()
+            }
             _ => return Some(event),
         };
         self.held.push_back((confirmation, event));
@@ -51,6 +55,14 @@ impl Gate {
         self.links.clear();
     }
 
+    /// The requests that the member has not been given.
+    pub fn held_requests(&self) -> impl Iterator<Item = Ticket> {
+        self.held.iter().filter_map(|(_, event)| match event {
+            Event::Request { ticket, .. } => Some(*ticket),
+            _ => None,
+        })
+    }
+
     /// Takes out the answers that must wait.
     pub fn hold_refusals(
         &mut self,
@@ -59,7 +71,7 @@ impl Gate {
     ) {
         let must_wait = |(_, answer): &mut (Ticket, Answer)| match answer {
             Answer::Refused(why @ Refusal::Invalid(_)) => {
-                why.can_retry() && !mutant("refuse-unconfirmed")
+                rests_on_state(*why) && !mutant("refuse-unconfirmed")
             }
             _ => false,
         };
@@ -78,6 +90,12 @@ impl Gate {
         self.links.retain(|link| !events.iter().any(|event| link_of(event) == Some(*link)));
         events
     }
+}
+
+/// A `Rekey` changes which witnesses are good.
+pub(crate) fn rests_on_state(why: Refusal) -> bool {
+    why.can_retry()
+        || (why == Refusal::Invalid(Invalid::BadWitness) && !mutant("witnesses-need-no-state"))
 }
 
 fn link_of(event: &Event) -> Option<LinkId> {

@@ -1,6 +1,7 @@
 //! When a leader should let another node lead, and which.
 
 use headwater_format::Manifest;
+use headwater_format::limits::MAX_MEMBERS;
 use headwater_head::{NodeRole, NodeTrouble, Outlook, backed_off_us};
 use headwater_mutants::mutant;
 
@@ -24,6 +25,9 @@ const LATE_PONG_PACES: u64 = 16;
 /// A peer that was slow to answer the follower is in trouble itself. The leader gets this many times
 /// as long, up to a limit.
 const LATE_PONG_PROBES: u64 = 4;
+
+/// A path on which so many links have carried no round counts as cut, however young its link is.
+const FUTILE_LINKS: u8 = 3;
 
 /// The last two turns each get this fraction of the stall limit.
 const TURNS_IN_LIMIT: u64 = 8;
@@ -84,8 +88,12 @@ pub(crate) struct Handover {
     pub limit_blocks: u64,
     peers: u32,
     leads_since_us: u64,
-    /// Since when it has led with every peer linked, and none silent.
-    answered_since_us: Option<u64>,
+    /// By bit, as of the last look.
+    linked: u16,
+    /// By peer: how many links to it have broken while work waited, with no round certified.
+    breaks: [u8; MAX_MEMBERS],
+    /// That node's turn is in the log under this name, so a hand-over that fails is repeated.
+    pub owed_turn: Option<(Seat, u64)>,
     idle_turns: IdleTurns,
 }
 
@@ -131,18 +139,24 @@ impl Handover {
         self.silent
     }
 
-    pub fn watch_paths(&mut self, outlook: &Outlook, certified: u64, now_us: u64) {
+    pub fn watch_paths(&mut self, outlook: &Outlook, mates: &Mates, certified: u64, now_us: u64) {
         if self.silent == 0 {
             self.silent_since_us = now_us;
         }
-        self.silent = outlook.silent_peers;
-        if self.silent != 0 || outlook.linked_peers.count_ones() < self.peers {
-            self.answered_since_us = None;
-        } else {
-            self.answered_since_us.get_or_insert(now_us);
+        if self.idle_turns.certified != certified || outlook.stall_blocks_left.is_none() {
+            self.breaks = Default::default();
         }
         if self.idle_turns.certified != certified {
             self.idle_turns = IdleTurns { certified, ..IdleTurns::default() };
+        }
+        let broken = std::mem::replace(&mut self.linked, outlook.linked_peers) & !self.linked;
+        // Once both have tried, the fault is the peer's, and the turns before a close are next.
+        let has_turn_left = |seat| mates.id(seat).is_some_and(|it| !outlook.turns.contains(&it.0));
+        let may_help = Seat::BOTH.into_iter().any(has_turn_left) && !mutant("trust-each-new-link");
+        self.silent = outlook.silent_peers;
+        for (peer, breaks) in self.breaks.iter_mut().enumerate() {
+            *breaks = breaks.saturating_add((broken >> peer & 1) as u8);
+            self.silent |= u16::from(*breaks >= FUTILE_LINKS && may_help) << peer;
         }
     }
 
@@ -160,9 +174,9 @@ impl Handover {
         // A node's path may break during its last turn, so the two kinds are counted apart.
         let has = |turn: u64| outlook.turns.contains(&turn) && !mutant("hand-over-for-ever");
         let had_turn = |node| has(if self.silent == 0 { last_turn_of(node) } else { node.0 });
-        let needed = if mutant("give-a-cut-node-its-last-turn") { 0 } else { outlook.linked_peers };
+        let needed = if mutant("give-a-cut-node-its-last-turn") { 0 } else { self.peers };
         let reaches_all = |it: Health| match self.silent {
-            0 => it.paths & needed == needed,
+            0 => it.paths.count_ones() >= needed,
             silent => it.peers & silent == silent,
         };
         let may_try = |seat, trouble: Option<NodeTrouble>| {
@@ -183,9 +197,7 @@ impl Handover {
                 let waiting = Seat::BOTH.into_iter().filter_map(|it| mates.id(it));
                 let turns = waiting.filter(|&it| !had_turn(it)).count() as u64;
                 let is_due = left <= turns * self.limit_blocks / TURNS_IN_LIMIT
-                    && self
-                        .answered_since_us
-                        .is_some_and(|at_us| out.is_due(at_us + TURN_LENGTH_US));
+                    && out.is_due(self.leads_since_us + TURN_LENGTH_US);
                 if is_due { Turn::BeforeClose(seat) } else { Turn::None }
             }
             _ => Turn::None,
@@ -259,14 +271,33 @@ impl Handover {
         if may_pass && !out.is_due(since_us + PASSING_TROUBLE_US) {
             return None;
         }
-        let cannot_go_on = matches!(trouble, NodeTrouble::Stopping | NodeTrouble::Halted);
         // A slow leader is better than one that is cut off.
         let has_paths = |seat| mates.health(seat).is_some_and(|it| it.paths & paths == paths);
         let will_do = |seat, theirs: Option<NodeTrouble>| {
-            theirs.is_none_or(|it| cannot_go_on && it.can_lead())
+            Fitness::of(theirs) > Fitness::of(Some(trouble))
+                && !(may_pass && theirs.is_some() && mutant("only-sound-heirs"))
                 && (!trouble.is_slowness() || has_paths(seat))
         };
         Some((best(consensus, mates, will_do)?, trouble.to_string()))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    CannotLead,
+    SavesNothing,
+    Slow,
+    Sound,
+}
+
+impl Fitness {
+    fn of(trouble: Option<NodeTrouble>) -> Self {
+        match trouble {
+            None => Self::Sound,
+            Some(it) if it.is_slowness() => Self::Slow,
+            Some(it) if it.can_lead() => Self::SavesNothing,
+            Some(_) => Self::CannotLead,
+        }
     }
 }
 
@@ -279,7 +310,7 @@ pub(crate) fn best(
     let rank = |seat| {
         let health = mates.health(seat).filter(|it| it.role == NodeRole::Follower)?;
         let acknowledged = consensus.acknowledged(seat)?;
-        will_do(seat, health.trouble).then_some((health.trouble.is_none(), acknowledged, seat))
+        will_do(seat, health.trouble).then_some((Fitness::of(health.trouble), acknowledged, seat))
     };
     Seat::BOTH.into_iter().filter_map(rank).max().map(|(.., seat)| seat)
 }

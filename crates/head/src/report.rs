@@ -387,7 +387,11 @@ impl Report<'_> {
             stall_ms: self.stall_us() / 1000,
             signed: signed.map_or(certificates.best_number(), |(header, _)| header.number),
             certified: header.map(|header| header.number),
-            saved: self.votes.holds().told().min(self.ledger.last_snapshot()),
+            saved: match self.ledger.final_certificate() {
+                // A node whose disk has failed never gets there itself.
+                Some(last) if self.condition() == Condition::Settled => last.number(),
+                _ => self.votes.holds().told().min(self.ledger.last_snapshot()),
+            },
             history_from: self.filling.payers_from(),
             snapshot_height: header.map_or(0, |header| header.ledger_height),
             ledger: self.ledger_status(),

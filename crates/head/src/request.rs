@@ -139,6 +139,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it changes what the member's seals propose.
+    pub fn is_proposal(&self) -> bool {
+        matches!(self, Self::End | Self::Approve(_))
+    }
+
     pub fn is_close(&self) -> bool {
         matches!(self, Self::Close | Self::CloseFrom { .. })
     }
@@ -259,4 +264,10 @@ pub enum Failure {
          as an outside owner, and can spend that through a member"
     )]
     HasLeft,
+    /// See in the status whether it holds, or repeat it.
+    #[error(
+        "the group lost its leader while that had the order, so it may or may not hold: see \
+         `headwater status` once there is a leader, or give it again"
+    )]
+    InDoubt,
 }

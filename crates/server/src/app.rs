@@ -236,7 +236,7 @@ fn failed(failure: Failure, app: &App) -> Problem {
             Problem::new(ErrorCode::ConfirmationNeeded, text)
         }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
-        Failure::Behind => Problem::new(ErrorCode::NotReady, text),
+        Failure::Behind | Failure::InDoubt => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_)
         | Failure::Amendment(_)
         | Failure::NoFuel { .. }

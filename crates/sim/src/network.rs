@@ -147,6 +147,9 @@ impl World {
                 [side, 1 - side].map(|side| self.network.connections[index][side].node);
             trace!(self, "node {from}: to {to} on {link}: {}", crate::describe::message(message));
             let bytes = encode(message);
+            if self.nodes[from].breaks_links_above.is_some_and(|most| bytes.len() > most) {
+                return self.reset_links(from, to);
+            }
             let longest = &mut self.nodes[from].longest_to_peer;
             *longest = bytes.len().max(*longest);
             let span_us = self.carry_to_peer(from, to, bytes.len());

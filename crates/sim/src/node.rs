@@ -97,6 +97,8 @@ pub struct Node {
     pub(crate) has_slow_disk: bool,
     /// How long its syncs take, if a script says.
     pub sync_us: Option<u64>,
+    /// A link to a peer breaks at any message of its own that is longer.
+    pub breaks_links_above: Option<usize>,
     /// The bytes of the longest message that it has sent within its group.
     pub longest_to_mate: usize,
     pub longest_to_peer: usize,
@@ -167,6 +169,7 @@ impl Node {
             outage: None,
             has_slow_disk: false,
             sync_us: None,
+            breaks_links_above: None,
             longest_to_mate: 0,
             longest_to_peer: 0,
             usage: group::Usage::default(),

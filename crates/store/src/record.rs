@@ -78,6 +78,8 @@ pub enum Record {
     Amending(Vec<u8>),
     /// What the next `Round` is to be made of.
     Chosen(Arc<Chosen>),
+    /// Drops an `Ending` that a group never committed.
+    NotEnding,
 }
 
 /// An operator's order that the member start no close.
@@ -248,6 +250,7 @@ impl Summary {
             Record::Postponed(postponed) => self.postponed = *postponed,
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
+            Record::NotEnding => self.ending = false,
             Record::Publish(least) => {
                 self.least_to_publish = self.least_to_publish.max(Some(*least));
             }

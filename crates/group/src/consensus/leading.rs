@@ -1,6 +1,6 @@
 //! What only a leader does: propose, stream, have its term confirmed, and hand over.
 
-use headwater_head::STUCK_US;
+use headwater_head::{STUCK_US, backed_off_us};
 use headwater_mutants::mutant;
 use raft::{ReadState, StateRole};
 
@@ -21,6 +21,8 @@ pub(super) struct Leading {
     /// Who is to take over, and once it has been told, by when.
     heir: Option<Seat>,
     hand_over_until_us: Option<u64>,
+    /// Set once a hand-over has failed in this term. Rounds go on until then.
+    rests_until_us: Option<u64>,
     /// Confirmations of the term are numbered, and one is under way at a time.
     wanted: u64,
     asked: u64,
@@ -106,11 +108,21 @@ impl Consensus {
         self.leading.iter_mut().for_each(|leading| _ = leading.heir.get_or_insert(to));
     }
 
+    pub fn rests_until_us(&self) -> Option<u64> {
+        self.leading.as_ref()?.rests_until_us
+    }
+
+    /// The heir must sync the last entry, and then its vote.
+    fn hand_over_us(&self) -> u64 {
+        backed_off_us(HAND_OVER_US, self.failed_hand_overs)
+    }
+
     pub fn tell_heir(&mut self, now_us: u64) {
+        let patience_us = self.hand_over_us();
         if let Some(Leading { heir: Some(to), hand_over_until_us: until_us @ None, .. }) =
             &mut self.leading
         {
-            *until_us = Some(now_us + HAND_OVER_US);
+            *until_us = Some(now_us + patience_us);
             self.raft.transfer_leader(*to);
         }
     }
@@ -136,6 +148,9 @@ impl Consensus {
                 Some(_) => "it has handed over",
                 None => "its followers missed its heartbeats, or lost their links to it",
             };
+            if ended.heir.is_some() {
+                self.failed_hand_overs = 0;
+            }
             self.timers.on_leader_heard(now_us);
             self.timers.on_leader_gone(now_us + LOOK_US);
         }
@@ -150,6 +165,7 @@ impl Consensus {
                 pinged_us: None,
                 heir: None,
                 hand_over_until_us: None,
+                rests_until_us: None,
                 wanted: 0,
                 asked: 0,
                 confirmed: 0,
@@ -202,6 +218,7 @@ impl Consensus {
 
     pub(super) fn tend_followers(&mut self, now_us: u64, overslept: bool, progress: &mut Progress) {
         let (is_established, is_echoed) = (self.committed().is_some(), self.is_echoed());
+        let rest_us = 2 * self.hand_over_us();
         let Some(leading) = &mut self.leading else { return };
         if overslept {
             leading.heard_us = leading.heard_us.max(now_us.saturating_sub(LONELY_US / 2));
@@ -217,8 +234,14 @@ impl Consensus {
                 now_us,
             );
         }
-        if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
+        let is_heir_gone = leading.heir.is_some_and(|seat| leading.streams[seat.0].is_none());
+        let is_over = |until_us: &mut u64| *until_us <= now_us || is_heir_gone;
+        if leading.hand_over_until_us.take_if(is_over).is_some() {
             self.raft.abort_transfer();
+            if !is_heir_gone && !mutant("hand-over-in-half-a-second") {
+                leading.rests_until_us = Some(now_us + rest_us);
+                self.failed_hand_overs += 1;
+            }
             (leading.heir, self.wake_at_us) = (None, now_us);
         }
         if is_established && leading.confirmed == leading.asked && leading.wanted > leading.asked {

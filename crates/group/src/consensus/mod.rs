@@ -93,6 +93,8 @@ pub struct Consensus {
     beats: [Option<Beat>; 2],
     wake_at_us: u64,
     leading: Option<Leading>,
+    /// Since it last handed over.
+    failed_hand_overs: usize,
     /// Why it last stopped leading.
     pub why_deposed: &'static str,
     /// The term and seat of the leader that has sent this node an image, and every entry since.
@@ -115,6 +117,7 @@ impl Consensus {
             beats: [None; 2],
             wake_at_us: now_us,
             leading: None,
+            failed_hand_overs: 0,
             why_deposed: "",
             joined: None,
             writes: VecDeque::new(),
@@ -187,6 +190,10 @@ impl Consensus {
 
     fn stand_at_us(&self) -> u64 {
         if self.is_leader_beating() { u64::MAX } else { self.timers.stand_at_us() }
+    }
+
+    pub fn on_new_link(&mut self, now_us: u64) {
+        self.timers.on_new_link(now_us);
     }
 
     /// The link to that node is gone. It may come back with an older disk.

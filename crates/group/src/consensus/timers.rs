@@ -8,6 +8,10 @@ use crate::timing::{
     TURN_US,
 };
 
+const USUAL_DOUBLINGS: usize = 5;
+/// Hours, and only there so that no sum overflows.
+const MOST_DOUBLINGS: usize = 16;
+
 pub(super) struct Timers {
     /// This node's place among the three.
     rank: u64,
@@ -58,8 +62,17 @@ impl Timers {
     pub fn on_election(&mut self, now_us: u64, is_new_term: bool) {
         // Longer turns too, in case the network is slower than they are.
         let wait_us = ELECTION_US + self.rank * 4 * TURN_US;
-        self.stand_from_us = now_us + backed_off_us(wait_us, self.elections);
+        // An election is two syncs in a row, and no bound holds for a disk.
+        let most = if mutant("elect-within-seconds") { USUAL_DOUBLINGS } else { MOST_DOUBLINGS };
+        self.stand_from_us = now_us + (wait_us << self.elections.min(most));
         self.elections += usize::from(is_new_term);
+    }
+
+    /// That mate may have a quick disk, so a long wait is cut short.
+    pub fn on_new_link(&mut self, now_us: u64) {
+        if self.elections > USUAL_DOUBLINGS {
+            self.stand_from_us = self.stand_from_us.min(now_us + (ELECTION_US << USUAL_DOUBLINGS));
+        }
     }
 
     pub fn on_woken(&mut self, planned_us: u64, now_us: u64) -> bool {

@@ -131,6 +131,7 @@ impl Replica {
             Event::LinkUp { link, node } => {
                 let standing = self.standing();
                 self.mates.on_link_up(link, &node, standing, &mut self.out);
+                self.consensus.iter_mut().for_each(|it| it.on_new_link(now.mono_us));
             }
             Event::LinkDown { link } => self.mates.on_link_down(link),
             Event::Message { link, message } if !message.0.is_in_bounds() => {

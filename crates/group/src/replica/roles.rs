@@ -8,7 +8,7 @@ use super::Replica;
 use super::rules::Rules;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
-use crate::handover::{Turn, last_turn_of};
+use crate::handover::{Turn, best, last_turn_of};
 use crate::pair::NodeId;
 use crate::start::terms_of_entry;
 use crate::{Effect, Notice};
@@ -141,7 +141,13 @@ impl Replica {
         }
         let why = self.consensus.as_ref().map_or("it has left the elections", |it| it.why_deposed);
         self.out.notify(Notice::Deposed { term, why });
-        self.stage = Stage::Following;
+        if let Stage::Leading { gate, .. } = std::mem::replace(&mut self.stage, Stage::Following) {
+            for own in gate.held_requests() {
+                if let Some((None, ticket)) = self.callers.take(own) {
+                    self.calls.on_undelivered(ticket);
+                }
+            }
+        }
         self.log.on_deposed();
         self.copying.on_deposed();
         self.callers.forget_all();
@@ -192,13 +198,20 @@ impl Replica {
                 self.out.notify(Notice::Outranked { term });
                 return consensus.step_down(term, now_us);
             }
-            self.handover.watch_paths(&outlook, self.log.content().certified(), now_us);
+            self.handover.watch_paths(&outlook, &self.mates, self.log.content().certified(), now_us);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {
             return;
         }
+        let has_failed = consensus.rests_until_us().is_some();
+        let is_resting = consensus.rests_until_us().is_some_and(|at_us| !self.out.is_due(at_us));
+        let can_go_on = trouble.is_none_or(NodeTrouble::is_slowness);
         match self.handover.choose((trouble, paths), consensus, &self.mates, &mut self.out) {
+            Some(_) if has_failed && !can_go_on => {
+                consensus.resign("it cannot go on, and no follower has taken over", now_us);
+            }
+            _ if is_resting && can_go_on => {}
             Some((seat, why)) => self.hand_over(seat, &why),
             // The two others may be able to elect one of themselves.
             None if self.has_log_failed => consensus.step_down(0, now_us),
@@ -212,8 +225,16 @@ impl Replica {
         let Some(consensus) = &self.consensus else { return };
         let outlook = self.member.outlook();
         let turn = self.handover.next_turn(&outlook, consensus, &self.mates, &mut self.out);
+        let owed = self.handover.owed_turn.filter(|it| outlook.turns.contains(&it.1));
+        let is_owed = |seat, trouble: Option<NodeTrouble>| {
+            owed.is_some_and(|it| it.0 == seat)
+                && trouble.is_none_or(NodeTrouble::is_slowness)
+                && self.mates.health(seat).is_some_and(|it| !it.is_disk_hung)
+        };
+        let owed = best(consensus, &self.mates, is_owed).filter(|_| !outlook.is_closing);
         self.tell(GroupNews::MateHasTurn(matches!(turn, Turn::Soon | Turn::ForPath(_))));
         let (seat, why, name): (_, _, fn(NodeId) -> u64) = match turn {
+            Turn::None if let Some(seat) = owed => return self.hand_over(seat, "that one's turn has yet to begin"),
             Turn::None | Turn::Soon => return,
             Turn::ForPath(seat) => (seat, "it has no path to a peer", |node| node.0),
             Turn::BeforeClose(seat) => {
@@ -222,6 +243,7 @@ impl Replica {
             }
         };
         self.mates.id(seat).into_iter().for_each(|it| self.tell(GroupNews::TurnTaken(name(it))));
+        self.handover.owed_turn = self.mates.id(seat).map(|it| (seat, name(it)));
         self.hand_over(seat, why);
         // The heir must get the record of its turn, and no entry follows the word to take over.
         self.poll_member();

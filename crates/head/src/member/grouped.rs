@@ -131,7 +131,9 @@ impl Member {
         let outlook = self.outlook();
         let is_level = |reached: &u64| *reached >= log.certified() || outlook.is_over;
         let reached = outlook.certified.filter(is_level).filter(|_| !outlook.is_busy)?;
-        let rounds = log.rounds(reached + 1..=u64::MAX)?;
+        // After a settlement below its best certificate, the log's memory starts above its state.
+        let needs_none = outlook.is_over && !mutant("lead-only-with-the-next-round");
+        let rounds = log.rounds(reached + 1..=u64::MAX).or(needs_none.then(Vec::new))?;
         self.keeper.take_facts(log.facts());
         self.keeper.votes.tally.copy_holds(&log.facts().holds);
         if !mutant("lead-without-the-logged-rounds") {

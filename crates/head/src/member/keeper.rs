@@ -56,6 +56,8 @@ pub(super) struct Keeper {
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
+    /// Where the log has the operator's last order to end or to amend.
+    pub ordered_at: headwater_step::LogPosition,
     pub amending: Amending,
     /// That of the round after the best certificate.
     pub edition: u32,
@@ -106,6 +108,7 @@ impl Keeper {
             closers: Closers::of(&summary),
             word: OwnWord::of(&summary),
             proposes_end: summary.ending,
+            ordered_at: Default::default(),
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
             edition: 0,
             last_signed: None,

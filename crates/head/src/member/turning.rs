@@ -125,6 +125,7 @@ impl Member {
         match self.take_approval(approval) {
             Ok(()) => {
                 self.follow_amendments();
+                self.keeper.ordered_at = self.keeper.out.appended();
                 self.keeper.reads.accept(ticket, &self.keeper.out);
             }
             Err(why) => self.keeper.out.reply(ticket, Reply::Failed(Failure::Amendment(why))),

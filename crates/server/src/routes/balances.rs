@@ -45,13 +45,14 @@ async fn barrier(State(app): Shared) -> Result<Json<Barrier>> {
 }
 
 async fn horizon(State(app): Shared, Query(query): Query<HorizonQuery>) -> Result<Json<Horizon>> {
-    app.ask(
-        Request::Horizon { until_ms: query.until_ms.unwrap_or(u64::MAX) },
-        |reply| match reply {
-            Reply::Horizon(horizon) => Some(Json(horizon)),
-            _ => None,
-        },
-    )
+    horizon_of(&app, query.until_ms.unwrap_or(u64::MAX)).await.map(Json)
+}
+
+async fn horizon_of(app: &App, until_ms: u64) -> Result<Horizon> {
+    app.ask(Request::Horizon { until_ms }, |reply| match reply {
+        Reply::Horizon(horizon) => Some(horizon),
+        _ => None,
+    })
     .await
 }
 
@@ -157,16 +158,17 @@ async fn read_offers(
         let unit = app.backend.manifest().unit(entry.asset).unless_coin();
         OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
     };
-    // Before the read, which is then of the final snapshot.
-    let has_settled = app.backend.db.saved().settled;
     let read = app.read(request, |snapshot, value| {
         let ReadValue::Offers { offers, next } = value else { return None };
         let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
-        let (returned, offers) = offers.into_iter().map(shown).partition(|_| has_settled);
+        let (offers, returned) = (offers.into_iter().map(shown).collect(), Vec::new());
         Some(OpenOffers { snapshot, offers, returned, returned_ms: None, next })
     });
     let mut page = read.await?;
-    if !page.returned.is_empty() {
+    // A group's leader has answered, and may know of a settlement that this node does not.
+    let is_last = |it: Horizon| it.is_settled && it.snapshot == page.snapshot;
+    if !page.offers.is_empty() && is_last(horizon_of(app, 0).await?) {
+        page.returned = std::mem::take(&mut page.offers);
         let asked = timeout(LEDGER_PATIENCE, app.backend.ledger.settled_ms(app.head)).await;
         page.returned_ms = asked.ok().and_then(|it| it.ok()?);
     }

@@ -8,6 +8,7 @@ mod masking;
 mod old_nodes;
 mod outages;
 mod refusing;
+mod returned_offers;
 mod rig;
 mod sharing;
 mod submitting;

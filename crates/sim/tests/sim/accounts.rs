@@ -10,12 +10,12 @@ use crate::mutants::{assert_script_catches, assert_seeds_catch};
 use crate::pending::send_until_pending;
 use crate::script::{Script, funded};
 
-fn desk(world: &World) -> Address {
+pub fn desk(world: &World) -> Address {
     *world.heads[0].cast.addresses.last().expect("the cast has desks")
 }
 
 /// A book's first links, with no money, by one of the desk's keys.
-fn links(world: &World, count: usize, note: u8, key: usize) -> Vec<Transfer> {
+pub fn links(world: &World, count: usize, note: u8, key: usize) -> Vec<Transfer> {
     let (head, book, mut last) = (&world.heads[0], desk(world), TransferId::default());
     let next = || {
         let link = Link::new(book, book, vec![note]);

@@ -1,0 +1,137 @@
+//! A leader that has been deposed, or a node that is behind, tells nobody what is not so.
+
+use headwater_format::{Answer, Phase, Rekey};
+use headwater_head::{Approval, Condition, Failure, Reply, Request};
+use headwater_sim::{Fault, Setup, Verdict, World};
+
+use crate::accounts::{desk, links};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
+use crate::mutants::assert_script_catches;
+use crate::script::Script;
+
+fn amending() -> Verdict<(World, usize, [usize; 2], Request)> {
+    let (world, leader, followers) = grouped(Setup { amends: true, ..setup() })?;
+    let mut manifest = world.heads[0].cast.manifest.amended();
+    manifest.terms.checkpoint_transfers += 20;
+    let (most_owned, despite) = Default::default();
+    let approve = Request::Approve(Some(Box::new(Approval { manifest, most_owned, despite })));
+    Ok((world, leader, followers, approve))
+}
+
+fn order_at_peers(world: &mut World, order: &Request) -> Verdict {
+    for peer in 0..2 {
+        assert_eq!(world.reply_to(peer, order.clone())?, Some(Reply::Accepted));
+    }
+    world.run_blocks(1)
+}
+
+fn assert_unchanged(world: &mut World) -> Verdict {
+    world.run_blocks(30)?;
+    assert_eq!((world.phase(0), world.heads[0].cast.manifest.edition()), (Some(Phase::Open), 0));
+    Ok(())
+}
+
+#[test]
+fn no_seal_carries_an_order_before_a_majority_has_it() {
+    assert_script_catches("propose-before-sync", || {
+        let (mut world, leader, followers, approve) = amending()?;
+        followers.into_iter().try_for_each(|node| world.inject(Fault::HungDisk { node }))?;
+        world.ask(leader, approve);
+        world.run_us(1_000_000)?;
+        assert_eq!(world.status_of(0)?.amendment, None);
+        world.heal_all()?;
+        world.run_blocks(4)?;
+        assert!(world.status_of(0)?.amendment.is_some());
+        Ok(())
+    });
+}
+
+fn an_uncommitted_order_stays_lost(is_end: bool) -> Verdict {
+    let (mut world, old, followers, approve) = amending()?;
+    let order = if is_end { Request::End } else { approve };
+    // The cut comes once the term is confirmed, and before the entry arrives.
+    world.ask(old, order.clone());
+    while world.status_of(old).map(|it| !it.proposes_end && it.amendment.is_none())? {
+        world.run_us(10)?;
+    }
+    cut_off(&mut world, old, &followers)?;
+    wait_us(&mut world, 0)?;
+    world.restart(old)?;
+    world.heal_all()?;
+    world.require_level_groups(0)?;
+    order_at_peers(&mut world, &order)?;
+
+    let third = roles(&world).1.into_iter().find(|&it| it != old).expect("there are two");
+    world.inject(Fault::Crash { node: third, loses_power: false })?;
+    world.run_blocks(1)?;
+    world.ask(old, Request::HandOver);
+    world.wait_for("the old leader", |it| it.leader_of(GROUP) == Some(old))?;
+    assert_unchanged(&mut world)
+}
+
+#[test]
+fn an_order_that_was_never_committed_does_not_come_back_with_its_leader() {
+    assert_script_catches("keep-uncommitted-orders", || an_uncommitted_order_stays_lost(true));
+    assert_script_catches("keep-uncommitted-orders", || an_uncommitted_order_stays_lost(false));
+}
+
+#[test]
+fn a_take_back_at_a_deposed_leader_reaches_the_present_one() {
+    assert_script_catches("order-unconfirmed", || {
+        let (mut world, old, [one, other], approve) = amending()?;
+        for far in [one, other] {
+            world.inject_for(Fault::Cut { from: old, to: far }, 2_000_000)?;
+            world.inject_for(Fault::Cut { from: far, to: old }, 2_000_000)?;
+        }
+        wait_us(&mut world, one)?;
+        assert_eq!(world.reply_to(one, approve.clone())?, Some(Reply::Accepted));
+        assert_eq!(world.reply_to(old, Request::Approve(None))?, Some(Reply::Accepted));
+        order_at_peers(&mut world, &approve)?;
+        assert_unchanged(&mut world)
+    });
+}
+
+#[test]
+fn an_order_is_refused_only_if_no_leader_has_had_it() {
+    assert_script_catches("refuse-an-order-in-doubt", || {
+        let (mut world, leader, [one, other], _) = amending()?;
+        [leader, other].into_iter().try_for_each(|from| world.inject(Fault::Cut { from, to: one }))?;
+        assert_eq!(world.reply_to(one, Request::End)?, Some(Reply::Failed(Failure::InDoubt)));
+        assert!(world.status_of(leader)?.proposes_end);
+
+        let (mut world, leader, followers, _) = amending()?;
+        order_at_peers(&mut world, &Request::End)?;
+        cut_off(&mut world, leader, &followers)?;
+        let reply = world.reply_to(leader, Request::End)?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::Group(_)))), "{reply:?}");
+        world.heal_all()?;
+        assert_unchanged(&mut world)
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_refuse_an_accounts_new_key() {
+    assert_script_catches("witnesses-need-no-state", || {
+        let (mut world, old, [one, other]) = grouped(setup())?;
+        let (head, account) = (&world.heads[0], desk(&world));
+        let rekey = Rekey { account, key: Some(head.cast.desk_keys[1]), book: None };
+        let rekey = rekey.into_body(head.id, 0).sign([head.cast.secret(account.owner)]);
+        cut_off(&mut world, old, &[0, 1, one, other])?;
+        assert!(matches!(world.answer_to(one, &rekey)?, Answer::Saved { .. }));
+        let answer = world.answer_to(old, &links(&world, 1, 0, 1)[0])?;
+        assert!(!matches!(answer, Answer::Refused(why) if !why.can_retry()), "{answer:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_whose_disk_has_failed_names_the_snapshot_that_the_head_settled_on() -> Verdict {
+    let (mut world, leader, [full, _]) = grouped(setup())?;
+    world.inject(Fault::WriteErrors { node: full })?;
+    (0..5).try_for_each(|_| wait_us(&mut world, leader).map(drop))?;
+    [0, 1, leader].into_iter().for_each(|node| _ = world.ask(node, Request::End));
+    world.run_blocks(60)?;
+    let status = world.status_of(full)?;
+    assert_eq!((status.condition, status.saved), (Condition::Settled, world.number_on_ledger(0)));
+    Ok(())
+}
