@@ -19,6 +19,6 @@ how far the ledger was.
 - A view on a new connection at every block needs no judgement, but doubles the ledger's load.
 - Repeating every late request would carry a large reply twice on a slow link. So only those of up to 16 KiB are repeated.
 
-**Cost.** While the ledger makes no blocks, each follower opens one more connection a block. A server that keeps failing gets up to four handshakes a second from each client.
+**Cost.** While the ledger makes no blocks, each follower opens one more connection a block. A server that keeps failing has each client replace its connections once a second.
 
 **Test.** `tests/processes/old_connections.rs`.

@@ -212,7 +212,6 @@ export class Client {
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
-      await sleep(pause);
       if (!(last instanceof HeadwaterError) && last.outcome === "pending") {
         waitMs = Math.min(2 * waitMs, LONG_POLL_MS);
       } else {
@@ -220,6 +219,7 @@ export class Client {
         this.#nodes.moveOn();
         waitMs = firstWaitMs;
       }
+      await sleep(pause);
     }
   }
 

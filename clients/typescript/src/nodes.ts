@@ -3,6 +3,7 @@
 import http from "node:http";
 import https from "node:https";
 
+import { Connections } from "./connections.js";
 import { ApiError, HeadwaterError, Unreachable } from "./errors.js";
 
 const FIRST_PATIENCE_MS = 250;
@@ -39,6 +40,8 @@ export interface Reply {
 export class Nodes {
   /** The one that answered last comes first. */
   #urls: string[];
+  #used = "";
+  readonly #connections = new Connections();
   readonly #token: string;
   readonly #timeoutMs: number;
 
@@ -57,9 +60,14 @@ export class Nodes {
     return this.#urls.length > 1;
   }
 
-  /** Starts the next request at another node. */
+  /**
+   * Leaves the node and the connection of the request that has just ended. Call it before waiting
+   * for anything else, as another request may end meanwhile.
+   */
   moveOn(): void {
-    this.#startAt(1);
+    this.#connections.renew(this.#used);
+    // Other calls may have left it already.
+    if (this.#urls[0] === this.#used) this.#startAt(1);
   }
 
   /** Every node by itself. */
@@ -75,6 +83,12 @@ export class Nodes {
     let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS : this.#timeoutMs;
     const late = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
     let failure: HeadwaterError = late;
+    const first = this.#urls[0];
+    const stayAt = (url: string) => {
+      this.#used = url;
+      // A late reply of the first node must not bring other calls back to it.
+      if (url !== first) this.#startAt(this.#urls.indexOf(url));
+    };
     for (let order = this.#urls; ; patienceMs *= 2) {
       const slow: string[] = [];
       for (const url of order) {
@@ -83,16 +97,19 @@ export class Nodes {
         try {
           const timeoutMs = Math.min(waitMs + patienceMs, leftMs);
           const reply = read(await this.#send(url, target, sending, timeoutMs));
-          this.#startAt(this.#urls.indexOf(url));
+          stayAt(url);
           return reply;
         } catch (error) {
           if (!(error instanceof HeadwaterError)) throw error;
           sending.misses?.push(error);
           if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
           if (failure === late || rank(error) >= rank(failure)) failure = error;
-          if (rank(error) < Rank.request) continue;
-          this.#startAt(this.#urls.indexOf(url));
-          throw error;
+          if (rank(error) >= Rank.request) {
+            stayAt(url);
+            throw error;
+          }
+          this.#used = url;
+          this.#connections.renew(url);
         }
       }
       const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.#timeoutMs;
@@ -131,6 +148,7 @@ export class Nodes {
         const options = {
           method: method ?? (body ? "POST" : "GET"),
           headers,
+          agent: this.#connections.to(url),
           signal: request.signal,
         };
         // After a 101 the connection is closed with neither a response nor an error.

@@ -159,3 +159,28 @@ test("transfers and feeds are carried past frozen and failing nodes", async (con
   always(second, answer("refused", { code: "catching_up", can_retry: true }));
   assert.equal((await client.deliver(transfer)).snapshot, 7);
 });
+
+test("one URL is tried on a new connection", async (context) => {
+  let cutOff;
+  const balancer = (response) => {
+    cutOff ??= response.socket;
+    answer(response.socket === cutOff ? "unknown" : "saved", { snapshot: 7 })(response);
+  };
+  const { client } = await scripted(context, Array(100).fill(balancer));
+  assert.equal((await client.deliver(transfer)).outcome, "saved");
+});
+
+test("two calls that leave one node do not go round to it again", async (context) => {
+  const held = [];
+  const stuck = (response) => {
+    held.push(response);
+    if (held.length > 1) held.splice(0).forEach(reply(200, page(false)));
+  };
+  const page = (caught_up) => ({ payments: [], next: "1.0", caught_up });
+  const bad = await scripted(context, [stuck, stuck, reply(200, page(false))]);
+  const good = await scripted(context, [reply(200, page(true))]);
+  const client = new Client([bad.url, good.url], "token");
+  const ask = () => client.payments(address, "1.0", { waitMs: 600_000 });
+  await Promise.all([ask(), ask()]);
+  assert.equal((await ask()).caught_up, true);
+});

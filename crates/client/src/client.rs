@@ -130,7 +130,7 @@ impl Client {
         transfer: &[u8],
         wait: Duration,
     ) -> Result<(Answer, Duration), Error> {
-        let Fetched { reply: (answer, advice), has_open_copy } = self.offer(transfer, wait).await?;
+        let Fetched { reply: (answer, advice), has_open_copy, .. } = self.offer(transfer, wait).await?;
         match answer {
             Answer::Refused(why) if why.can_retry() && has_open_copy => {
                 Ok((Answer::Unknown, advice))
@@ -150,10 +150,10 @@ impl Client {
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
-        let Fetched { reply, has_open_copy } = self.answer(request).await?;
+        let Fetched { reply, has_open_copy, from } = self.answer(request).await?;
         let answer = believed(reply.answer(), || needs_version_3(transfer));
         let reply = (answer, advised(reply.retry_after_ms.unwrap_or(0)));
-        Ok(Fetched { reply, has_open_copy })
+        Ok(Fetched { reply, has_open_copy, from })
     }
 
     pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {
@@ -482,11 +482,11 @@ impl Client {
         parse: fn(&[u8]) -> Result<T, String>,
         has_moved: impl FnOnce(&T) -> bool,
     ) -> Result<T, Error> {
-        let page = self.nodes.fetch(request, most_bytes, parse, |_| None).await?.reply;
-        if !has_moved(&page) {
-            self.move_on();
+        let page = self.nodes.fetch(request, most_bytes, parse, |_| None).await?;
+        if !has_moved(&page.reply) {
+            self.nodes.leave(&page.from);
         }
-        Ok(page)
+        Ok(page.reply)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
@@ -12,11 +13,14 @@ use headwater_http::websocket::{self, Socket};
 use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
 use reqwest::header::HeaderMap;
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Error, sizes};
 
 /// Stands for a node's URL until a request is sent.
 const ANY_NODE: &str = "http://127.0.0.1";
+/// Lets an answer that the server gives at the deadline arrive.
+pub const GRACE: Duration = Duration::from_secs(1);
 
 pub struct Nodes {
     endpoints: Endpoints,
@@ -25,18 +29,19 @@ pub struct Nodes {
 }
 
 #[derive(Clone)]
-struct Node(Arc<Endpoint>);
+pub struct Node(Arc<Endpoint>);
 
 pub struct Fetched<T> {
     pub reply: T,
     /// Another try got no such reply, and may yet be carried out.
     pub has_open_copy: bool,
+    pub from: Node,
 }
 
 /// Why the next node is asked.
 enum Miss<T> {
     Failed(Error),
-    Short(T, Cause),
+    Short((T, Node), Cause),
 }
 
 impl Nodes {
@@ -63,6 +68,23 @@ impl Nodes {
         self.endpoints.move_on();
     }
 
+    /// The same for a node whose reply leads nowhere. Other calls may have left it since.
+    pub fn leave(&self, node: &Node) {
+        self.endpoints.leave(&node.0);
+    }
+
+    /// Gives `call` up soon after `deadline`. One that begins later still gets a moment.
+    pub async fn until<T, E: From<Error>>(
+        &self,
+        deadline: Instant,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        timeout_at(deadline.max(Instant::now()) + GRACE, call).await.unwrap_or_else(|_| {
+            let (url, cause) = (self.current_url().to_string(), "time is up".into());
+            Err(Error::Unreachable { url, cause }.into())
+        })
+    }
+
     /// Its time-out, if any, is [`REPLY_TIMEOUT`] and its wait.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.drafts.request(method, format!("{ANY_NODE}{path}"))
@@ -81,7 +103,7 @@ impl Nodes {
             let body = Node::read(&node, response, most_bytes).await?;
             let reply = parse(&body).map_err(Error::BadReply)?;
             match falls_short(&reply) {
-                Some(cause) => Err(Miss::Short(reply, cause)),
+                Some(cause) => Err(Miss::Short((reply, node), cause)),
                 None => Ok(reply),
             }
         };
@@ -113,11 +135,11 @@ impl Nodes {
             if !matches!(reply, Err(Miss::Failed(_))) {
                 open.fetch_sub(1, Relaxed);
             }
-            reply
+            Ok((reply?, node))
         };
-        match self.endpoints.ask(wait, attempt, Miss::cause).await {
-            Some(Ok(reply) | Err(Miss::Short(reply, _))) => {
-                Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0 })
+        match self.endpoints.ask(wait, attempt, Miss::<T>::cause).await {
+            Some(Ok((reply, from)) | Err(Miss::Short((reply, from), _))) => {
+                Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0, from })
             }
             Some(Err(Miss::Failed(error))) => Err(error),
             None => Err(Node(self.endpoints.first().await).unreachable("it took too long".into())),

@@ -16,11 +16,12 @@ use tokio::time::{Instant, timeout};
 
 use crate::ServiceUrl;
 use crate::dial::Dialler;
+use crate::failover::FIRST_PATIENCE;
 
 /// On top of any wait that the request asks for.
 const LATE_AFTER: Duration = Duration::from_secs(2);
 /// A server that refuses much must not also get a handshake for each refusal.
-const RECONNECT_GAP: Duration = Duration::from_millis(250);
+const RECONNECT_GAP: Duration = Duration::from_secs(1);
 /// A longer request or reply may be late for a slow link, which a second copy would slow further.
 const LIGHT_BYTES: u64 = 16 << 10;
 
@@ -203,7 +204,7 @@ struct Watch<'a> {
 
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
-        if self.on.new.is_none() && self.due.is_some_and(|due| due.elapsed() > RECONNECT_GAP) {
+        if self.on.new.is_none() && self.due.is_some_and(|due| due.elapsed() > FIRST_PATIENCE) {
             self.on.doubt();
         }
     }

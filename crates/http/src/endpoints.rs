@@ -329,6 +329,14 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn two_calls_that_leave_one_endpoint_do_not_go_round_to_it_again() {
+        let endpoints = Endpoints::new("http://127.0.0.1/a,http://127.0.0.1/b", None).unwrap();
+        let used = endpoints.all().remove(0);
+        (0..2).for_each(|_| endpoints.leave(&used));
+        assert_eq!(endpoints.all()[0].place(), 1);
+    }
+
     #[tokio::test]
     async fn after_a_quiet_spell_a_lone_request_goes_where_the_name_now_leads() {
         let [old, new] = [1, 2].map(|it| SocketAddr::from(([127, 0, 0, it], 80)));

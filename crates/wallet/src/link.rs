@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +13,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use headwater_book::{Event, HeadStatus, Standing, Unsigned};
 use headwater_client::StreamSender;
 use headwater_client::api::{Condition, ServerFrame};
-use headwater_format::{Answer, TransferId};
+use headwater_format::{Answer, Refusal, TransferId};
 use headwater_http::retry::Backoff;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -31,6 +32,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// One that says it is saving is kept this long while no work ends.
 const LONGEST_IDLE_TURN: Duration = Duration::from_secs(10);
+/// Twice the longest that a sound node keeps silent about a transfer.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 /// A member may answer `saved` a moment before it can give the proof.
 const PROOF_PATIENCE: Duration = Duration::from_secs(2);
 /// Up to this many take less time to sign than to hand to another thread.
@@ -105,6 +108,7 @@ async fn use_member(
     let mut caught = core.members.caught.subscribe();
     core.members.status_of(index).await?;
     let has_others = || core.members.count() > 1 || client.node_count() > 1;
+    let is_saving = || state.borrow().condition == Some(Condition::Saving);
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
         let (mut sender, mut receiver) = client.stream().await?;
@@ -123,6 +127,12 @@ async fn use_member(
                     Some(refusals) = put_off.next() => refusals,
                     frame = receiver.next() => {
                         let ServerFrame::Answers(mut answers) = frame? else { continue };
+                        // Behind a balancer, the status may come from another node than these.
+                        let is_left_out = answers.iter().any(|it| it.1 == Answer::Refused(Refusal::Stalled));
+                        ensure!(
+                            !(is_left_out && is_saving() && began.elapsed() >= SHORTEST_TURN),
+                            "the head is saving, but not through this connection"
+                        );
                         complaint.clear();
                         sent.take_saved(&mut answers).into_iter().try_for_each(|it| claims.send(it))?;
                         if let Some(wait) = receiver.retry_after() {
@@ -193,6 +203,7 @@ async fn use_member(
         ended = catching => ended,
         ended = prove_saved(core, index, to_prove) => ended,
         ended = expect_progress(core, has_others) => ended,
+        ended = sent.expect_answers(is_saving) => ended,
     }
 }
 
@@ -227,17 +238,34 @@ struct Claim {
 
 /// The transfers that the member owes an answer, by tag.
 #[derive(Default)]
-struct Sent(Mutex<HashMap<u64, TransferId>>);
+struct Sent {
+    open: Mutex<HashMap<u64, TransferId>>,
+    /// How many frames of answers have come.
+    frames: AtomicU64,
+}
 
 impl Sent {
     fn note(&self, transfers: &[Unsigned]) {
-        let mut sent = self.0.lock().expect("nothing panics under the lock");
+        let mut sent = self.open.lock().expect("nothing panics under the lock");
         sent.extend(transfers.iter().map(|it| (it.tag, it.id)));
+    }
+
+    /// A path can drop a connection and tell neither end. A new one may work, also to the same member.
+    async fn expect_answers(&self, is_saving: impl Fn() -> bool) -> Result<Infallible> {
+        let mut before = None;
+        loop {
+            let is_owed = !self.open.lock().expect("nothing panics under the lock").is_empty();
+            let now = (is_owed && is_saving()).then(|| self.frames.load(Relaxed));
+            ensure!(now.is_none() || now != before, "it has answered no transfer for a while");
+            before = now;
+            sleep(ANSWER_PATIENCE).await;
+        }
     }
 
     /// Leaves no `saved` among the answers. After any other, the engine sends again or gives up.
     fn take_saved(&self, answers: &mut Vec<(u64, Answer)>) -> Vec<Claim> {
-        let mut sent = self.0.lock().expect("nothing panics under the lock");
+        let mut sent = self.open.lock().expect("nothing panics under the lock");
+        self.frames.fetch_add(1, Relaxed);
         let mut claims = Vec::new();
         answers.retain(|&(tag, answer)| {
             let id = if answer == Answer::Pending { None } else { sent.remove(&tag) };

@@ -3,6 +3,7 @@
 pub mod api;
 mod batches;
 mod customers;
+mod dead_streams;
 mod deposits;
 mod desk;
 pub mod feeds;

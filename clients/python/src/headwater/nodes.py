@@ -4,6 +4,7 @@ import copy
 import ipaddress
 import os
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,8 +12,7 @@ from enum import IntEnum
 from typing import TypeVar
 
 from urllib3 import Timeout
-from urllib3.exceptions import HTTPError, NewConnectionError
-from urllib3.exceptions import TimeoutError as TimedOut
+from urllib3.exceptions import HTTPError
 from urllib3.util import parse_url
 
 from .errors import ApiError, HeadwaterError, Unreachable
@@ -51,6 +51,12 @@ class _Rank(IntEnum):
     REQUEST = 4
 
 
+class _Used(threading.local):
+    """The node that a thread asked last."""
+
+    index = 0
+
+
 class Nodes:
     """Every request is safe to repeat, so a node that fails it or is slow is left for the next."""
 
@@ -72,20 +78,28 @@ class Nodes:
         self.are_several = len(self._urls) > 1
         self._current, self._timeout_s = 0, timeout_s
         self._headers = {"Authorization": f"Bearer {token}"}
-        self._http = Pools(ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)))
+        trust = ssl.create_default_context(cafile=ca_file and os.fspath(ca_file))
+        self._pools = {url: Pools(trust) for url in self._urls}
+        self._used = _Used()
 
     def close(self) -> None:
-        self._http.of_this_process().clear()
+        for pools in self._pools.values():
+            pools.of_this_process().clear()
 
     def move_on(self) -> None:
-        """Starts the next request at another node."""
-        self._current = (self._current + 1) % len(self._urls)
+        """Leaves the node and the connection that this thread asked last."""
+        index = self._used.index
+        self._pools[self._urls[index]].renew()
+        # Other threads may have left it already.
+        if self._current == index:
+            self._current = (index + 1) % len(self._urls)
 
     def each(self, timeout_s: float) -> Iterator["Nodes"]:
         """Every node by itself, on the same connections."""
         for url in self._urls:
             one = copy.copy(self)
             one._urls, one.are_several, one._current, one._timeout_s = [url], False, 0, timeout_s
+            one._used = _Used()
             yield one
 
     def request(
@@ -106,21 +120,25 @@ class Nodes:
             for index in order:
                 if (left_s := deadline - time.monotonic()) <= 0:
                     raise failure
+                timeout_s, self._used.index = min(request.wait_s + patience_s, left_s), index
+                due = time.monotonic() + timeout_s
                 try:
-                    reply = read(
-                        *self._send(index, request, min(request.wait_s + patience_s, left_s))
-                    )
+                    reply = read(*self._send(index, request, timeout_s))
                 except HeadwaterError as error:
                     misses.append(error)
-                    if _is_time_out(error.__cause__):
+                    if time.monotonic() >= due:
                         slow.add(index)
                     if failure is late or _rank(error) >= _rank(failure):
                         failure = error
                     if _rank(error) < _Rank.REQUEST:
+                        self._pools[self._urls[index]].renew()
                         continue
-                    self._current = index
+                    if index != first:
+                        self._current = index
                     raise
-                self._current = index
+                # A late reply of the first node must not bring other threads back to it.
+                if index != first:
+                    self._current = index
                 return reply
             in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self._timeout_s
             is_over = time.monotonic() >= began + request.wait_s + in_all_s
@@ -132,7 +150,7 @@ class Nodes:
     def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
         url, data = self._urls[index], bytearray()
         try:
-            with self._http.of_this_process().urlopen(
+            with self._pools[url].of_this_process().urlopen(
                 request.method,
                 url + request.target,
                 redirect=False,
@@ -150,11 +168,6 @@ class Nodes:
         # The HTTP library lets a ValueError out for some damaged replies.
         except (HTTPError, ValueError) as error:
             raise Unreachable(f"no reply from {url}: {error!r}") from error
-
-
-def _is_time_out(cause: BaseException | None) -> bool:
-    # The library counts a refused connection among its time-outs.
-    return isinstance(cause, TimedOut) and not isinstance(cause, NewConnectionError)
 
 
 def _rank(error: HeadwaterError) -> _Rank:

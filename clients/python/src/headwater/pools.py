@@ -12,6 +12,8 @@ from urllib3 import HTTPConnectionPool, HTTPSConnectionPool, PoolManager
 from urllib3.connection import HTTPConnection, HTTPSConnection
 
 _KEPT_CONNECTIONS = 64
+# A node that refuses much must not also get a handshake for each refusal.
+_RENEWAL_GAP_S = 1
 
 
 class _UntilDeadline(io.RawIOBase):
@@ -59,7 +61,7 @@ class Pools:
     """They follow no redirect and use no proxy, so only the URLs given see the token."""
 
     def __init__(self, trust: ssl.SSLContext) -> None:
-        self._trust = trust
+        self._trust, self._next_renewal = trust, 0.0
         self._owned = (os.getpid(), self._open())
 
     def of_this_process(self) -> PoolManager:
@@ -67,6 +69,12 @@ class Pools:
         if self._owned[0] != os.getpid():
             self._owned = (os.getpid(), self._open())
         return self._owned[1]
+
+    def renew(self) -> None:
+        """Has later requests take new connections, which a balancer may lead to another node."""
+        if time.monotonic() >= self._next_renewal:
+            self._next_renewal = time.monotonic() + _RENEWAL_GAP_S
+            self.of_this_process().clear()
 
     def _open(self) -> PoolManager:
         pools = PoolManager(maxsize=_KEPT_CONNECTIONS, retries=False, ssl_context=self._trust)

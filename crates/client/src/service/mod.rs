@@ -197,13 +197,11 @@ impl WalletService {
             let wait = WAIT.min(deadline.saturating_duration_since(Instant::now()));
             let wait_ms = wait.as_millis() as u64;
             let request = waiting(request(), Some(wait_ms)).query(&[("wait_ms", wait_ms)]);
-            let newest = match self.call(request).await {
+            // A wallet that was replaced or cut off still reports, and only its partner can pay.
+            let asking = self.0.page(request, sizes::PAYMENTS, from_json, &is_done);
+            let newest = match self.0.nodes.until(deadline, asking).await {
                 Ok(reply) if is_done(&reply) => return Ok(reply),
-                Ok(reply) => {
-                    // A wallet that was replaced or cut off still reports, and only its partner can pay.
-                    self.0.move_on();
-                    Ok(reply)
-                }
+                Ok(reply) => Ok(reply),
                 Err(error) if error.is_transient() => last.ok_or(error),
                 Err(error) => return Err(error),
             };

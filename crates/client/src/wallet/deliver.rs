@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use headwater_format::Answer;
 use headwater_http::retry::Backoff;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::nodes::{Fetched, GRACE};
 use crate::{Client, Error};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -13,8 +14,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const SUBMIT_WAIT: Duration = Duration::from_secs(10);
 /// With several nodes it starts at this at each, and doubles while that says `pending`, so that a frozen one is soon left.
 const FIRST_SHORT_WAIT: Duration = Duration::from_millis(150);
-/// Lets an answer that the server gives at the deadline arrive.
-const GRACE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Sends an encoded transfer until it has a final answer, sending again cannot help, or
@@ -26,13 +25,16 @@ impl Client {
         loop {
             let began = Instant::now();
             let wait = next_wait.min(deadline.saturating_duration_since(began));
-            let (mut advice, mut stays) = (Duration::ZERO, false);
-            let offer = async { self.offer(transfer, wait).await.map(|it| it.reply) };
-            match timeout_at(deadline + GRACE, offer).await {
-                Ok(Ok((Answer::Unknown, _))) | Err(_) => {}
-                Ok(Ok(newer)) => ((answer, advice), stays) = (newer, newer.0 == Answer::Pending),
-                Ok(Err(error)) if error.is_transient() => {}
-                Ok(Err(error)) => return Err(error),
+            let (mut advice, mut stays, mut used) = (Duration::ZERO, false, None);
+            match self.nodes.until(deadline, self.offer(transfer, wait)).await {
+                Ok(Fetched { reply, from, .. }) => {
+                    (stays, used) = (reply.0 == Answer::Pending, Some(from));
+                    if reply.0 != Answer::Unknown {
+                        (answer, advice) = reply;
+                    }
+                }
+                Err(error) if error.is_transient() => {}
+                Err(error) => return Err(error),
             }
             let is_hopeless = answer == Answer::Forgotten
                 || matches!(answer, Answer::Refused(why) if !why.can_retry());
@@ -42,8 +44,8 @@ impl Client {
             }
             // A node that is cut off never says `pending`. The next may be frozen, so its wait is short.
             next_wait = if stays { SUBMIT_WAIT.min(2 * next_wait) } else { first_wait };
-            if !stays {
-                self.move_on();
+            if let Some(node) = used.filter(|_| !stays) {
+                self.nodes.leave(&node);
             }
             sleep_until(resend_at).await;
         }

@@ -144,8 +144,10 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<(Vec<Unspent>, Status), WalletError> {
         loop {
-            let coins = self.gather(needs).await?;
-            let status = self.client.status().await?.member;
+            let reading = async {
+                Ok::<_, WalletError>((self.gather(needs).await?, self.client.status().await?.member))
+            };
+            let (coins, status) = self.client.nodes.until(deadline, reading).await?;
             if coins.len() <= MAX_INPUTS {
                 return Ok((coins, status));
             }

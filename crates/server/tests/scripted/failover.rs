@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use headwater_client::Client;
 use headwater_client::api::ErrorCode;
+use headwater_client::service::Order;
 use headwater_format::Answer;
 use headwater_http::Scope;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -77,4 +78,18 @@ async fn calls_streams_and_transfers_go_past_frozen_and_failing_nodes() {
     assert!(client().stream().await.is_ok());
     let payer = client();
     assert_delivers(rig, payer).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_to_a_frozen_server_end_a_second_after_their_deadline() {
+    let ((_frozen, url), head) = (listen().await, Default::default());
+    let key = headwater_format::SecretKey::from_seed([1; 32]);
+    let address = headwater_format::Address::owner_only(key.public());
+    let service = headwater_client::service::WalletService::new(&url, "t", None, head).unwrap();
+    let wallet = headwater_client::wallet::Wallet::new(Client::new(&url, "t", None).unwrap(), key, address).unwrap();
+    let (began, order) = (Instant::now(), Order { id: "one".into(), ..Default::default() });
+    let soon = || Instant::now() + Duration::from_secs(2);
+    assert!(service.pay(&order, soon()).await.unwrap_err().is_transient());
+    assert!(wallet.prepare(vec![headwater_format::Output::new(1, address)], soon()).await.is_err());
+    assert_eq!(began.elapsed().as_secs(), 6);
 }
