@@ -60,7 +60,8 @@ def test_two_threads_that_leave_one_node_do_not_go_round_to_it_again():
         nodes.close()
 
 
-def test_a_request_that_is_still_being_sent_counts_as_slow():
+def test_a_request_that_is_still_being_sent_counts_as_slow(monkeypatch):
+    monkeypatch.setattr("headwater.nodes._SLOW_BYTES_PER_S", float("inf"))
     with socket.create_server(("127.0.0.1", 0)) as unread:
         url, misses = f"http://127.0.0.1:{unread.getsockname()[1]}", []
         request = Request("POST", "/", {}, bytes(64 << 20), 0, float("inf"))

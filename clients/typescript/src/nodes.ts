@@ -7,6 +7,8 @@ import { Connections } from "./connections.js";
 import { ApiError, HeadwaterError, Unreachable } from "./errors.js";
 
 const FIRST_PATIENCE_MS = 250;
+/** A try that is given up must send all its bytes again, so a long request gets time for them. */
+const SLOW_BYTES_PER_MS = 125;
 /** Lets an answer arrive that a node gives at the caller's deadline. */
 const GRACE_MS = 1000;
 /** Once one node lacks some history, a slow one gets this long. It may be asking its object store. */
@@ -80,7 +82,8 @@ export class Nodes {
     const { waitMs = 0, signal } = sending;
     const began = performance.now();
     const deadline = Math.max(sending.deadline ?? Infinity, began) + GRACE_MS;
-    let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS : this.#timeoutMs;
+    const sendingMs = (sending.body?.length ?? 0) / SLOW_BYTES_PER_MS;
+    let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS + sendingMs : this.#timeoutMs;
     const late = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
     let failure: HeadwaterError = late;
     const first = this.#urls[0];

@@ -18,6 +18,9 @@ use crate::nodes::{Fetched, Nodes, REPLY_TIMEOUT};
 use crate::old_nodes::{believed, needs_version_3};
 use crate::{Error, sizes};
 
+/// For finding the node that is to get an order.
+const CHOICE_PATIENCE: Duration = Duration::from_secs(3);
+
 /// Cheap to clone; clones share connections, and which node they use.
 #[derive(Clone)]
 pub struct Client {
@@ -413,23 +416,31 @@ impl Client {
 
     /// Puts off the member's own close after a stall.
     pub async fn postpone(&self, blocks: u64) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/head/postpone").json(&Postponement { blocks })).await
+        self.order(self.post("/v1/head/postpone").json(&Postponement { blocks })).await
     }
 
     pub async fn approve(&self, approval: &headwater_api::Approval) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/head/approve").json(approval)).await
+        self.order(self.post("/v1/head/approve").json(approval)).await
     }
 
     pub async fn take_back(&self) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/head/take-back")).await
+        self.order(self.post("/v1/head/take-back")).await
     }
 
     pub async fn hand_over(&self) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/group/hand-over")).await
+        self.order(self.post("/v1/group/hand-over")).await
     }
 
     pub async fn retire(&self, node: String) -> Result<Accepted, Error> {
         self.json(self.post("/v1/group/retire").json(&headwater_api::Retirement { node })).await
+    }
+
+    /// For one that is not safe to repeat. A question finds the node to give it to.
+    async fn order(&self, request: RequestBuilder) -> Result<Accepted, Error> {
+        if self.nodes.has_choice().await {
+            let _ = tokio::time::timeout(CHOICE_PATIENCE, self.status()).await;
+        }
+        self.nodes.fetch_once(request, from_json).await
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {

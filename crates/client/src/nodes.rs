@@ -59,6 +59,12 @@ impl Nodes {
         self.count() > 1
     }
 
+    /// The same, once the first name has been looked up.
+    pub async fn has_choice(&self) -> bool {
+        self.endpoints.first().await;
+        self.are_several()
+    }
+
     pub fn current_url(&self) -> &ServiceUrl {
         self.endpoints.preferred_url()
     }
@@ -108,6 +114,18 @@ impl Nodes {
             }
         };
         self.exchange(request, read).await
+    }
+
+    /// Sends one copy to one node. Of two, the slower could undo a later order.
+    pub async fn fetch_once<T>(
+        &self,
+        request: RequestBuilder,
+        parse: fn(&[u8]) -> Result<T, String>,
+    ) -> Result<T, Error> {
+        let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
+        let node = Node(self.endpoints.first().await.on_new_connection());
+        let asking = async { node.read(node.send(&request).await?, sizes::PLAIN).await };
+        parse(&self.until(Instant::now() + REPLY_TIMEOUT, asking).await?).map_err(Error::BadReply)
     }
 
     pub async fn open_socket(&self, request: RequestBuilder) -> Result<(HeaderMap, Socket), Error> {

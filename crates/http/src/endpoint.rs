@@ -98,9 +98,19 @@ impl Endpoint {
         self.new.clone().unwrap_or_else(|| self.kept().http.clone())
     }
 
-    /// Sends a request that was built on [`Self::http`]. If it is short and late, [`Self::ask`]
-    /// repeats it on another connection.
+    /// Sends a request that was built on [`Self::http`]. If it is a short `GET` and is late,
+    /// [`Self::ask`] repeats it on another connection.
     pub async fn send(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+        let (http, request) = request.build_split();
+        let request = request?;
+        match request.method().is_safe() {
+            true => self.send_repeatable(RequestBuilder::from_parts(http, request)).await,
+            false => http.execute(request).await,
+        }
+    }
+
+    /// The same for any method. A copy must do no harm, however late it arrives.
+    pub async fn send_repeatable(&self, request: RequestBuilder) -> reqwest::Result<Response> {
         let (http, request) = request.build_split();
         let request = request?;
         let is_light = |bytes: Option<u64>| bytes.is_some_and(|it| it <= LIGHT_BYTES);

@@ -100,7 +100,7 @@ impl Call {
             cause: error.root_cause().to_string(),
             was_sent,
         };
-        let response = self.endpoint.send(request).await;
+        let response = self.endpoint.send_repeatable(request).await;
         let response = response.map_err(|error| unreachable(!error.is_connect(), error.into()))?;
         let status = response.status();
         let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|error| match error {

@@ -26,6 +26,7 @@ use crate::link::{ReleaseCall, spoken_version};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
 const TELL_GAP: Duration = Duration::from_secs(3);
+const TELL_ALL_GAPS: u32 = 5;
 /// Whoever is not told by then is told by the new release.
 const TELL_PATIENCE: Duration = Duration::from_millis(300);
 /// Every node of 16 groups may call at once.
@@ -116,11 +117,14 @@ impl Upgrader {
         }
     }
 
-    /// Tells whoever may still run an earlier release. Such a node has no link to this one.
+    /// Tells whoever may still run an earlier release. A node with no link to this one likely does,
+    /// but two releases may also speak one protocol.
     async fn keep_telling(self: Arc<Self>) -> Result<()> {
         let own = self.staging.own.to_string();
         sleep(ASK_GAP).await;
+        let mut turn = 0;
         loop {
+            turn = (turn + 1) % TELL_ALL_GAPS;
             if let Some(agreement) =
                 self.staging.agreement().filter(|it| it.question.release == own)
             {
@@ -131,8 +135,8 @@ impl Upgrader {
                 let status = self.member_status().await?;
                 let nodes = status.group.iter().flat_map(|group| &group.nodes);
                 let away = Vec::from_iter(nodes.filter(|it| it.role == NodeRole::Unreachable));
-                let is_away = |name: &str| away.iter().any(|it| it.name == name);
-                self.tell(|member| status.unreachable.contains(&member), is_away).await;
+                let is_away = |name: &str| turn == 0 || away.iter().any(|it| it.name == name);
+                self.tell(|member| turn == 0 || status.unreachable.contains(&member), is_away).await;
             }
             sleep(TELL_GAP).await;
         }

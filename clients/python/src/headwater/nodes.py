@@ -19,6 +19,8 @@ from .errors import ApiError, HeadwaterError, Unreachable
 from .pools import Pools
 
 _FIRST_PATIENCE_S = 0.25
+# A try that is given up must send all its bytes again, so a long request gets time for them.
+_SLOW_BYTES_PER_S = 125_000
 # Lets an answer arrive that a node gives at the caller's deadline.
 _GRACE_S = 1
 # Once one node lacks some history, a slow one gets this long. It may be asking its object store.
@@ -111,7 +113,8 @@ class Nodes:
         """
         first, count, began = self._current, len(self._urls), time.monotonic()
         order = [(first + step) % count for step in range(count)]
-        patience_s = _FIRST_PATIENCE_S if self.are_several else self._timeout_s
+        sending_s = len(request.body or b"") / _SLOW_BYTES_PER_S
+        patience_s = _FIRST_PATIENCE_S + sending_s if self.are_several else self._timeout_s
         deadline = max(request.deadline, began) + _GRACE_S
         late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         failure: HeadwaterError = late
@@ -150,16 +153,20 @@ class Nodes:
     def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
         url, data = self._urls[index], bytearray()
         try:
-            with self._pools[url].of_this_process().urlopen(
-                request.method,
-                url + request.target,
-                redirect=False,
-                body=request.body,
-                headers={**self._headers, **request.headers},
-                timeout=Timeout(total=timeout_s),
-                preload_content=False,
-                decode_content=False,
-            ) as response:
+            with (
+                self._pools[url]
+                .of_this_process()
+                .urlopen(
+                    request.method,
+                    url + request.target,
+                    redirect=False,
+                    body=request.body,
+                    headers={**self._headers, **request.headers},
+                    timeout=Timeout(total=timeout_s),
+                    preload_content=False,
+                    decode_content=False,
+                ) as response
+            ):
                 while piece := response.read1(_PIECE_BYTES):
                     data += piece
                     if len(data) > _MOST_REPLY_BYTES:

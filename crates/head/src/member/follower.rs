@@ -118,7 +118,9 @@ impl Member {
                 Some(rounds) if rounds.is_empty() => self.run_chosen_if_certified(reached, log),
                 Some(rounds) => {
                     self.start_logged(rounds);
-                    if last < log.certified() && !self.outlook().is_busy {
+                    // A round that does not run would otherwise be tried without a pause.
+                    let has_moved = self.outlook().certified > Some(reached);
+                    if last < log.certified() && !self.outlook().is_busy && has_moved {
                         return true;
                     }
                 }

@@ -93,3 +93,23 @@ async fn calls_to_a_frozen_server_end_a_second_after_their_deadline() {
     assert!(wallet.prepare(vec![headwater_format::Output::new(1, address)], soon()).await.is_err());
     assert_eq!(began.elapsed().as_secs(), 6);
 }
+
+#[tokio::test]
+async fn an_order_whose_reply_is_late_is_sent_once() {
+    let (listener, url) = listen().await;
+    let orders = std::sync::Arc::new(tokio::sync::Semaphore::new(0));
+    let counted = orders.clone();
+    let reply = move || {
+        counted.add_permits(1);
+        async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            (axum::http::StatusCode::CONFLICT, r#"{"error":{"code":"conflict","message":""}}"#)
+        }
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
+    let client = Client::new(&url, "t", None).unwrap();
+    for sent in 1..=2 {
+        assert_eq!(client.hand_over().await.unwrap_err().code(), Some(ErrorCode::Conflict));
+        assert_eq!(orders.available_permits(), sent);
+    }
+}
