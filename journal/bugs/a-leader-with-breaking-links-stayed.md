@@ -6,7 +6,8 @@ Found by a model tester, on real processes.
 
 **Cause.** Each new link started the path's clocks anew, so the peer was never silent. The turns before a close needed 3 s of unbroken links.
 
-**Fix.** Three links that break while work waits, with no round certified, make the path count as cut. The turns before a close no longer depend on the leader's links.
+**Fix.** Three links that break while work waits, with no round certified, make the path count as cut. The turns before a close need 3 s with no peer silent, whether or not links break. Dropping that wait too gave needless turns when a peer was paused.
+
 Counting acknowledged bytes was not built: a parcel is sent whole on each link, so bytes that arrive show no progress. A certified round does.
 
 **Cost.** A peer that keeps restarting causes up to two hand-overs in a stall.

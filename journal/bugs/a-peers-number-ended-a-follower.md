@@ -11,6 +11,8 @@ and an audition's size, which was allocated.
 **Fix.** The echo counts only if it lies within the audition. `group/src/bounds.rs` checks each message of a mate as it arrives, and the link is dropped. An entry that does not decode makes the
 follower start again, where it had panicked.
 
+A later seed hung: a follower whose log had a round that does not run tried it again without a pause. It now goes on at once only after progress.
+
 Saturating each sum was not taken, as the next sum would bring the bug back. A mate is still believed within those bounds: it has the member's key.
 
 **Cost.** None measured.

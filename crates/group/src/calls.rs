@@ -471,7 +471,7 @@ mod tests {
         let [old, new] = [1, 2].map(|it| Route::Mate { link: it, term: it });
         calls.submit(vec![(0, Bytes::new())], Sender::default(), out);
         [old, new].into_iter().for_each(|route| _ = calls.send(Some(route), out));
-        calls.on_mates_answers(old, vec![(0, Answer::for_invalid(Invalid::BadWitness))], out);
+        calls.on_mates_answers(old, vec![(0, Answer::for_invalid(Invalid::TooLarge))], out);
         calls.has_transfers()
     }
 

@@ -88,6 +88,8 @@ pub(crate) struct Handover {
     pub limit_blocks: u64,
     peers: u32,
     leads_since_us: u64,
+    /// Since when it has led with no peer silent. Links may have broken meanwhile.
+    answered_since_us: Option<u64>,
     /// By bit, as of the last look.
     linked: u16,
     /// By peer: how many links to it have broken while work waited, with no round certified.
@@ -158,6 +160,7 @@ impl Handover {
             *breaks = breaks.saturating_add((broken >> peer & 1) as u8);
             self.silent |= u16::from(*breaks >= FUTILE_LINKS && may_help) << peer;
         }
+        self.answered_since_us = self.answered_since_us.or(Some(now_us)).filter(|_| self.silent == 0);
     }
 
     /// While the same work waits, each node gets one turn of each kind at most.
@@ -197,7 +200,7 @@ impl Handover {
                 let waiting = Seat::BOTH.into_iter().filter_map(|it| mates.id(it));
                 let turns = waiting.filter(|&it| !had_turn(it)).count() as u64;
                 let is_due = left <= turns * self.limit_blocks / TURNS_IN_LIMIT
-                    && out.is_due(self.leads_since_us + TURN_LENGTH_US);
+                    && self.answered_since_us.is_some_and(|at_us| out.is_due(at_us + TURN_LENGTH_US));
                 if is_due { Turn::BeforeClose(seat) } else { Turn::None }
             }
             _ => Turn::None,

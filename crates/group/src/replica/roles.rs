@@ -208,7 +208,7 @@ impl Replica {
         let is_resting = consensus.rests_until_us().is_some_and(|at_us| !self.out.is_due(at_us));
         let can_go_on = trouble.is_none_or(NodeTrouble::is_slowness);
         match self.handover.choose((trouble, paths), consensus, &self.mates, &mut self.out) {
-            Some(_) if has_failed && !can_go_on => {
+            Some(_) if has_failed && !can_go_on && !mutant("lead-blind-with-hung-followers") => {
                 consensus.resign("it cannot go on, and no follower has taken over", now_us);
             }
             _ if is_resting && can_go_on => {}
