@@ -99,6 +99,8 @@ pub struct Node {
     pub sync_us: Option<u64>,
     /// A link to a peer breaks at any message of its own that is longer.
     pub breaks_links_above: Option<usize>,
+    /// `bandwidth_to_peers` holds only on the way to this node.
+    pub thin_only_to: Option<usize>,
     /// The bytes of the longest message that it has sent within its group.
     pub longest_to_mate: usize,
     pub longest_to_peer: usize,
@@ -170,6 +172,7 @@ impl Node {
             has_slow_disk: false,
             sync_us: None,
             breaks_links_above: None,
+            thin_only_to: None,
             longest_to_mate: 0,
             longest_to_peer: 0,
             usage: group::Usage::default(),

@@ -18,7 +18,8 @@ impl World {
         let span = |until_us: &mut _, limit: Option<_>| {
             limit.map_or(0..0, |it| queue(until_us, now_us, bytes, it))
         };
-        let up = span(&mut this.sending_until_us, this.bandwidth_to_peers);
+        let is_thin = this.thin_only_to.is_none_or(|it| it == to);
+        let up = span(&mut this.sending_until_us, this.bandwidth_to_peers.filter(|_| is_thin));
         let far = &mut self.nodes[to];
         let down = span(&mut far.receiving_until_us, far.bandwidth_from_peers);
         up.start.max(down.start)..up.end.max(down.end)

@@ -80,6 +80,19 @@ fn so_does_one_whose_link_is_thin_only_from_other_firms() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a thin link to one peer causes no hand-over")]
+fn so_does_one_whose_link_is_thin_toward_one_firm() {
+    let (mut world, leader, _) = grouped(setup()).unwrap();
+    world.nodes[leader].bandwidth_to_peers = Some(THIN_WAY_OUT);
+    world.nodes[leader].thin_only_to = Some(0);
+    trade_for(&mut world, 6 * SECOND_US, &[]).unwrap();
+    assert!(
+        world.leader_of(GROUP) != Some(leader),
+        "known issue: a thin link to one peer causes no hand-over"
+    );
+}
+
+#[test]
 fn so_does_the_leader_of_a_pair() -> Verdict {
     for is_starved in [false, true] {
         let (mut world, leader, [partner, gone]) = grouped(setup())?;
