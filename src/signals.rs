@@ -3,7 +3,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, mpsc};
-use std::thread::JoinHandle;
 
 use anyhow::Result;
 use headwater_release::Image;
@@ -36,12 +35,10 @@ pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// For a process that may give way to another program. One thread takes all its signals. Once that
-/// has ended, each has either been handled or stays pending for the next program.
+/// For a process that may give way to another program. The ledger's thread, which never waits for a
+/// disk, takes its signals. Once that blocks them too, they stay pending for the next program.
 pub struct Signals {
     is_stopped: Arc<AtomicBool>,
-    /// The thread ends with the sender.
-    taker: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Signals {
@@ -50,37 +47,33 @@ impl Signals {
         Self::all().thread_block()?;
         end_start_at_signals()?;
         headwater_http::listen_for_hangups()?;
-        let mut this = Self { is_stopped: Arc::default(), taker: None };
+        let this = Self { is_stopped: Arc::default() };
         for number in [SIGTERM, SIGINT] {
             signal_hook::flag::register(number, this.is_stopped.clone())?;
         }
-        this.start_taker()?;
-        Ok(this)
+        Self::set_takers_mask(SigSet::thread_unblock).map(|()| this)
     }
 
     /// Runs `successor` in this process's place, or exits if it has been told to stop. Returns only
     /// if that fails.
-    pub fn give_way(&mut self, successor: &Image) -> anyhow::Error {
+    pub fn give_way(&self, successor: &Image) -> anyhow::Error {
         crate::stderr::flush(crate::LAST_WORDS_PATIENCE / 20);
-        if let Some((keep, thread)) = self.taker.take() {
-            drop(keep);
-            let _ = thread.join();
+        // A helper that the ledger's thread has started may still take a signal.
+        IS_STARTING.store(true, SeqCst);
+        if let Err(error) = Self::set_takers_mask(SigSet::thread_block) {
+            return error;
         }
         if self.is_stopped.load(SeqCst) {
             std::process::exit(0);
         }
         let failure = successor.take_over();
-        self.start_taker().err().unwrap_or(failure)
+        Self::set_takers_mask(SigSet::thread_unblock).err().unwrap_or(failure)
     }
 
-    fn start_taker(&mut self) -> Result<()> {
-        let (keep, kept) = mpsc::channel();
-        let take = move || {
-            Self::all().thread_unblock().expect("the signals exist");
-            let _ = kept.recv();
-        };
-        self.taker = Some((keep, std::thread::Builder::new().name("signals".into()).spawn(take)?));
-        Ok(())
+    fn set_takers_mask(change: fn(&SigSet) -> nix::Result<()>) -> Result<()> {
+        let (done, outcome) = mpsc::channel();
+        headwater_ledger_net::ledger_thread().spawn(async move { done.send(change(&Self::all())) });
+        Ok(outcome.recv()??)
     }
 
     fn all() -> SigSet {

@@ -7,9 +7,10 @@ Found by a model tester, on real processes.
 **Cause.** The check excused every head that had opened, so that its members could always start. A head that is amended has always opened.
 
 **Fix.** Only a key that the ledger has for this very head is excused. Every approver now checks every new key, and not only its own. A proposal or an approval fails if the ledger does not answer:
-both had dropped the warning. The ledger also counts the keys of an announced manifest. The running alarm follows a new fuel key, where it had watched the old one until a restart.
+both had dropped the warning. The running alarm follows a new fuel key, where it had watched the old one until a restart.
 
-Two amendments that are both approved before either is announced can still share a key. The running alarm shows that.
+Two amendments that are both approved before either is in force can still share a key. The running alarm shows that.
+The first fix also counted announced manifests. A model tester saw that a stranger's head could then announce a firm's public card, and so bar its keys.
 
 **Cost.** Two questions to the ledger for each member, at each proposal and approval.
 

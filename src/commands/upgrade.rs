@@ -91,7 +91,7 @@ pub fn run_guard(
     fuel_key: impl FnOnce() -> Result<SecretKey>,
     run: impl FnOnce() -> Result<Option<Image>>,
 ) -> Result<()> {
-    let mut signals = Signals::take()?;
+    let signals = Signals::take()?;
     out.start_logging();
     Image::leave_data_disk(fuel_key, |image| signals.give_way(image))?;
     if Program::started_as().is_some() {

@@ -133,7 +133,8 @@ impl Client {
         transfer: &[u8],
         wait: Duration,
     ) -> Result<(Answer, Duration), Error> {
-        let Fetched { reply: (answer, advice), has_open_copy, .. } = self.offer(transfer, wait).await?;
+        let Fetched { reply: (answer, advice), has_open_copy, .. } =
+            self.offer(transfer, wait).await?;
         match answer {
             Answer::Refused(why) if why.can_retry() && has_open_copy => {
                 Ok((Answer::Unknown, advice))

@@ -315,7 +315,9 @@ impl Content {
             Record::Refusable(all) => new_if(*all != facts.refusable),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
-            Record::Amending(all) => new_if(all[..] != *facts.amending.as_deref().unwrap_or_default()),
+            Record::Amending(all) => {
+                new_if(all[..] != *facts.amending.as_deref().unwrap_or_default())
+            }
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),

@@ -40,7 +40,9 @@ impl Gate {
                 consensus.confirm()
             }
             // One that changes nothing here needs no commit, and a later leader may know better.
-            Event::Request { request, .. } if request.is_proposal() && !mutant("order-unconfirmed") => {
+            Event::Request { request, .. }
+                if request.is_proposal() && !mutant("order-unconfirmed") =>
+            {
                 consensus.confirm()
             }
             _ => return Some(event),

@@ -160,7 +160,8 @@ impl Handover {
             *breaks = breaks.saturating_add((broken >> peer & 1) as u8);
             self.silent |= u16::from(*breaks >= FUTILE_LINKS && may_help) << peer;
         }
-        self.answered_since_us = self.answered_since_us.or(Some(now_us)).filter(|_| self.silent == 0);
+        self.answered_since_us =
+            self.answered_since_us.or(Some(now_us)).filter(|_| self.silent == 0);
     }
 
     /// While the same work waits, each node gets one turn of each kind at most.
@@ -200,7 +201,9 @@ impl Handover {
                 let waiting = Seat::BOTH.into_iter().filter_map(|it| mates.id(it));
                 let turns = waiting.filter(|&it| !had_turn(it)).count() as u64;
                 let is_due = left <= turns * self.limit_blocks / TURNS_IN_LIMIT
-                    && self.answered_since_us.is_some_and(|at_us| out.is_due(at_us + TURN_LENGTH_US));
+                    && self
+                        .answered_since_us
+                        .is_some_and(|at_us| out.is_due(at_us + TURN_LENGTH_US));
                 if is_due { Turn::BeforeClose(seat) } else { Turn::None }
             }
             _ => Turn::None,

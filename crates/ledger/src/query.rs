@@ -164,13 +164,12 @@ impl Ledger {
         }
     }
 
-    /// The heads that have not settled, and have or have announced `key` as a head key or fuel key.
+    /// The heads that have not settled, and have `key` as a member's head key or fuel key. An announced
+    /// manifest does not count, as any head can announce another firm's card.
     pub fn heads_served_by(&self, key: PublicKey) -> Vec<HeadId> {
         let serves = |card: &MemberCard| card.keys.head == key || card.keys.fuel == key;
         let heads = self.state.heads.iter().filter(|(_, head)| {
-            let mut cards =
-                head.announced.iter().chain([&head.manifest]).flat_map(|it| &it.members);
-            !matches!(head.stage, Stage::Settled { .. }) && cards.any(serves)
+            !matches!(head.stage, Stage::Settled { .. }) && head.manifest.members.iter().any(serves)
         });
         heads.map(|(id, _)| *id).collect()
     }

@@ -136,7 +136,8 @@ impl Upgrader {
                 let nodes = status.group.iter().flat_map(|group| &group.nodes);
                 let away = Vec::from_iter(nodes.filter(|it| it.role == NodeRole::Unreachable));
                 let is_away = |name: &str| turn == 0 || away.iter().any(|it| it.name == name);
-                self.tell(|member| turn == 0 || status.unreachable.contains(&member), is_away).await;
+                self.tell(|member| turn == 0 || status.unreachable.contains(&member), is_away)
+                    .await;
             }
             sleep(TELL_GAP).await;
         }

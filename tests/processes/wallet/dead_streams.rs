@@ -28,7 +28,8 @@ async fn pass_on(mut near: TcpStream, to: String, fate: watch::Receiver<()>) -> 
 
 #[tokio::test]
 async fn a_payment_is_saved_although_the_only_members_stream_has_died() -> Result<()> {
-    let (mut firm, listener) = (Firm::prepare(FUNDS).await, TcpListener::bind("127.0.0.1:0").await?);
+    let (mut firm, listener) =
+        (Firm::prepare(FUNDS).await, TcpListener::bind("127.0.0.1:0").await?);
     let to = firm.net.plan().member(member(0)).api_url().replace("http://", "");
     let mut only = firm.config["members"][0].clone();
     only["url"] = json!(format!("http://{}", listener.local_addr()?));

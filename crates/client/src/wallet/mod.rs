@@ -145,7 +145,10 @@ impl Wallet {
     ) -> Result<(Vec<Unspent>, Status), WalletError> {
         loop {
             let reading = async {
-                Ok::<_, WalletError>((self.gather(needs).await?, self.client.status().await?.member))
+                Ok::<_, WalletError>((
+                    self.gather(needs).await?,
+                    self.client.status().await?.member,
+                ))
             };
             let (coins, status) = self.client.nodes.until(deadline, reading).await?;
             if coins.len() <= MAX_INPUTS {

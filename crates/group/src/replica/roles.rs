@@ -198,7 +198,12 @@ impl Replica {
                 self.out.notify(Notice::Outranked { term });
                 return consensus.step_down(term, now_us);
             }
-            self.handover.watch_paths(&outlook, &self.mates, self.log.content().certified(), now_us);
+            self.handover.watch_paths(
+                &outlook,
+                &self.mates,
+                self.log.content().certified(),
+                now_us,
+            );
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {
@@ -234,7 +239,9 @@ impl Replica {
         let owed = best(consensus, &self.mates, is_owed).filter(|_| !outlook.is_closing);
         self.tell(GroupNews::MateHasTurn(matches!(turn, Turn::Soon | Turn::ForPath(_))));
         let (seat, why, name): (_, _, fn(NodeId) -> u64) = match turn {
-            Turn::None if let Some(seat) = owed => return self.hand_over(seat, "that one's turn has yet to begin"),
+            Turn::None if let Some(seat) = owed => {
+                return self.hand_over(seat, "that one's turn has yet to begin");
+            }
             Turn::None | Turn::Soon => return,
             Turn::ForPath(seat) => (seat, "it has no path to a peer", |node| node.0),
             Turn::BeforeClose(seat) => {

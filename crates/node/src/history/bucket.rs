@@ -16,6 +16,7 @@ use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, Retry
 use tokio::{sync::watch, time::timeout};
 
 use super::config::{HistoryConfig, S3Config};
+use super::gateway::Gateway;
 use super::listing::{self, NoSuchBucket, Object, S3Lister};
 use crate::Config;
 
@@ -73,8 +74,8 @@ impl HttpConnector for Connector {
 
 /// The key comes from the file alone: neither the environment nor a metadata service is asked.
 fn s3(config: &S3Config) -> Result<Kind> {
-    let client = headwater_http::client_builder(&config.endpoint, config.ca_file.as_deref());
-    let client = HttpClient::new(client.context("`history.s3.endpoint`")?.build()?);
+    let client = Gateway::new(&config.endpoint, config.ca_file.as_deref());
+    let client = HttpClient::new(client.context("`history.s3.endpoint`")?);
     let credentials = read_secret(&config.credentials_file);
     let credentials = credentials.context("`history.s3.credentials_file`")?;
     let [id, secret] = credentials.split_whitespace().collect::<Vec<_>>()[..] else {

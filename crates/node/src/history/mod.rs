@@ -3,6 +3,7 @@
 mod balances;
 mod bucket;
 mod config;
+mod gateway;
 mod joining;
 mod listing;
 mod offsite;

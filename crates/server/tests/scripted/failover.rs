@@ -67,7 +67,7 @@ async fn a_proxys_502_is_retried() {
 
 #[tokio::test]
 async fn calls_streams_and_transfers_go_past_frozen_and_failing_nodes() {
-    let rig = Rig::start(|_| {}).await;
+    let mut rig = Rig::start(|_| {}).await;
     let ((_frozen, frozen), failing) = (listen().await, proxy(usize::MAX, &rig.url).await);
     let urls = format!("{frozen}, {failing}/, {}", rig.url);
     let client = || Client::new(&urls, rig.token(Scope::Pay).secret(), None).unwrap();
@@ -77,6 +77,9 @@ async fn calls_streams_and_transfers_go_past_frozen_and_failing_nodes() {
     assert_eq!(reader.postpone(1).await.unwrap_err().code(), Some(ErrorCode::Forbidden));
     assert!(client().stream().await.is_ok());
     let payer = client();
+    // The order has first looked for a node that gives its status.
+    assert!(matches!(rig.calls.recv().await, Some(headwater_server::Call::Request { .. })));
+    while rig.calls.try_recv().is_ok() {}
     assert_delivers(rig, payer).await;
 }
 
@@ -86,7 +89,9 @@ async fn calls_to_a_frozen_server_end_a_second_after_their_deadline() {
     let key = headwater_format::SecretKey::from_seed([1; 32]);
     let address = headwater_format::Address::owner_only(key.public());
     let service = headwater_client::service::WalletService::new(&url, "t", None, head).unwrap();
-    let wallet = headwater_client::wallet::Wallet::new(Client::new(&url, "t", None).unwrap(), key, address).unwrap();
+    let wallet =
+        headwater_client::wallet::Wallet::new(Client::new(&url, "t", None).unwrap(), key, address)
+            .unwrap();
     let (began, order) = (Instant::now(), Order { id: "one".into(), ..Default::default() });
     let soon = || Instant::now() + Duration::from_secs(2);
     assert!(service.pay(&order, soon()).await.unwrap_err().is_transient());

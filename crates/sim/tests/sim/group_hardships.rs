@@ -57,7 +57,10 @@ fn a_leader_with_no_ledger_makes_way_for_slow_followers() {
 fn three_nodes_elect_a_leader_however_slow_their_disks() {
     assert_script_catches("elect-within-seconds", || {
         let (mut world, leader, _) = grouped(setup())?;
-        world.machines(GROUP).into_iter().for_each(|it| world.nodes[it].sync_us = Some(120 * SECOND));
+        world
+            .machines(GROUP)
+            .into_iter()
+            .for_each(|it| world.nodes[it].sync_us = Some(120 * SECOND));
         world.restart(leader)?;
         let blocks = 2_400 * SECOND / world.setup.block_us();
         assert!(world.run_until(blocks, |it| it.leader_of(GROUP).is_some())?);
@@ -115,7 +118,8 @@ fn suffer(world: &mut World) -> Verdict {
         let nodes = world.machines(GROUP);
         let any = world.dice.one_of(&nodes);
         let leader = world.leader_of(GROUP).unwrap_or(any);
-        let (sync_us, lasts_us) = (world.dice.within(1..=40) * SECOND / 10, world.dice.up_to(20) * SECOND);
+        let (sync_us, lasts_us) =
+            (world.dice.within(1..=40) * SECOND / 10, world.dice.up_to(20) * SECOND);
         match world.dice.index(7) {
             0 => nodes.iter().for_each(|&it| world.nodes[it].sync_us = Some(sync_us)),
             1 => world.nodes[any].sync_us = Some(sync_us),

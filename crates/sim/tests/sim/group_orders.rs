@@ -95,7 +95,9 @@ fn a_take_back_at_a_deposed_leader_reaches_the_present_one() {
 fn an_order_is_refused_only_if_no_leader_has_had_it() {
     assert_script_catches("refuse-an-order-in-doubt", || {
         let (mut world, leader, [one, other], _) = amending()?;
-        [leader, other].into_iter().try_for_each(|from| world.inject(Fault::Cut { from, to: one }))?;
+        [leader, other]
+            .into_iter()
+            .try_for_each(|from| world.inject(Fault::Cut { from, to: one }))?;
         assert_eq!(world.reply_to(one, Request::End)?, Some(Reply::Failed(Failure::InDoubt)));
         assert!(world.status_of(leader)?.proposes_end);
 
