@@ -140,6 +140,7 @@ impl Model {
             }
             Record::Closing => self.facts.closing = true,
             Record::Ending => self.facts.ending = true,
+            Record::NotEnding => self.facts.ending = false,
             Record::Rewind(last) => self.rounds.truncate((last - self.base) as usize),
             Record::Publish(least) => {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
