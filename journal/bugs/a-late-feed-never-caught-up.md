@@ -4,7 +4,7 @@
 
 **Cause.** The cache of rounds dropped the lowest numbers, so a late reader's went as they came, and each page and account fetched them again.
 
-**Fix.** The cache drops what was used longest ago. A reader of old rounds waits for a fetch that is already under way at its member.
+**Fix.** The cache drops what was used longest ago. A reader of old rounds waits for a fetch that is already under way at its member. That alone was too little: the reader gained only 400 payments a second, as each page of 100 was cut from 2,000 movements. A page now stops at about twice its `limit`.
 
 **Cost.** None measured.
 

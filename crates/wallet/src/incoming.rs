@@ -208,7 +208,8 @@ impl<'a> Feed<'a> {
         loop {
             let follows = Instant::now() < deadline;
             let turn = self.service.reads.take(self.taker).await;
-            let mut page = members.ask(|node| self.page(node, places, follows)).await?;
+            let mut page =
+                members.ask(|node| self.page(node, places, follows, Some(limit))).await?;
             let mut onward = places.clone();
             onward.advance(sources, page.next);
             if page.payments.is_empty()
@@ -268,12 +269,18 @@ impl<'a> Feed<'a> {
         };
         let page = timeout(SECOND_OPINION_PATIENCE, async {
             members.status_of(other).await?;
-            self.page(members.node(other), places, false).await
+            self.page(members.node(other), places, false, None).await
         });
         page.await.ok()?.ok().filter(|page| !page.payments.is_empty())
     }
 
-    async fn page(&self, node: Node, places: &Places, follows: bool) -> Result<Page> {
+    async fn page(
+        &self,
+        node: Node,
+        places: &Places,
+        follows: bool,
+        limit: Option<usize>,
+    ) -> Result<Page> {
         let (present, members) = (&address_of(self.party), &self.service.core.members);
         let formers = self.sources.iter().map(|it| it.0).filter(|it| it != present);
         let formers: Vec<_> = formers.chain(self.left_out.iter().copied()).collect();
@@ -286,7 +293,7 @@ impl<'a> Feed<'a> {
                 true => (self.party, self.account.since),
                 false => (self.part.of(address.account()), self.account.former_since),
             };
-            let depth = Depth { since, can_check: false, follows };
+            let depth = Depth { since, can_check: false, follows, limit };
             let feed = members.verifier.feed(&node, (party, self.lens), from, depth).await?;
             if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
                 return Err(beyond_the_end(places.is_marked));

@@ -281,7 +281,7 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
         Question::Spends { of, first, since, can_check } => {
             let (party, depth) = (
                 (Party::Address(of.account), Lens::of(Asset::COIN)),
-                Depth { since, can_check, follows: false },
+                Depth { since, can_check, follows: false, limit: None },
             );
             let read =
                 |it| async move { verifier.feed(&it, party, Cursor::start_of(first), depth).await };

@@ -103,7 +103,12 @@ impl Feed<'_> {
         }
         let members = &self.service.core.members;
         let what = (Party::Account(former), Lens { asset: None, offers: true });
-        let depth = Depth { since: self.account.former_since, can_check: false, follows: false };
+        let depth = Depth {
+            since: self.account.former_since,
+            can_check: false,
+            follows: false,
+            limit: None,
+        };
         while tally.next <= sweep.at.snapshot {
             let from = Cursor::start_of(tally.next);
             let read =

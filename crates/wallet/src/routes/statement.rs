@@ -93,7 +93,12 @@ async fn statement(
     };
 
     let _turn = service.reads.take(grant.as_ref().into()).await;
-    let depth = Depth { since: service.accounts[name].since, can_check: false, follows: false };
+    let depth = Depth {
+        since: service.accounts[name].since,
+        can_check: false,
+        follows: false,
+        limit: Some(limit),
+    };
     let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
     // A line depends on all of its transfer's movements, and `from` may be among them.
     let start = Cursor::start_of(from.snapshot);

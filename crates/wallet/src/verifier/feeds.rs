@@ -22,6 +22,8 @@ use crate::cursors::{read_through, stopped_in};
 
 /// A page ends with the round that gives it this many, so that a reader who is behind walks little twice.
 const PAGE_MOVEMENTS: usize = 2 * MAX_LIMIT;
+/// The same for a reader with a low limit. Not every movement is one of its items.
+const SHORT_PAGE_MOVEMENTS: usize = 256;
 /// So many in the rounds at hand make a page for a reader that [`Depth::follows`].
 const EARLY_MOVEMENTS: usize = 64;
 /// While a party is busy, so many rounds are read without asking which of them concern it.
@@ -44,6 +46,8 @@ pub struct Depth {
     pub can_check: bool,
     /// The reader waits for news, so it would rather have some now than hear that they are all.
     pub follows: bool,
+    /// The most items that the reader takes. The rest of a page is made again for its next.
+    pub limit: Option<usize>,
 }
 
 /// All that an address did in some rounds.
@@ -146,7 +150,7 @@ impl Verifier {
         client: &Client,
         (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
-        enough: usize,
+        (enough, most): (usize, usize),
     ) -> Result<Feed> {
         let (through, last) = (wanted.start() - 1, *wanted.end());
         let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
@@ -154,7 +158,7 @@ impl Verifier {
             rounds.iter().all(|round| {
                 feed.movements.extend(lens.movements(&round.applied, party));
                 feed.through += 1;
-                feed.movements.len() < PAGE_MOVEMENTS
+                feed.movements.len() < most
             })
         };
         let is_busy = |through: u64| {
@@ -185,9 +189,10 @@ impl Verifier {
         wanted: RangeInclusive<u64>,
         depth: Depth,
     ) -> Result<Feed> {
-        let enough = if depth.follows { EARLY_MOVEMENTS } else { PAGE_MOVEMENTS };
+        let most = depth.limit.map_or(PAGE_MOVEMENTS, |limit| SHORT_PAGE_MOVEMENTS.max(2 * limit));
+        let enough = if depth.follows { EARLY_MOVEMENTS } else { most };
         let last = *wanted.end();
-        let first = self.while_busy(client, (party, lens), wanted, enough).await?;
+        let first = self.while_busy(client, (party, lens), wanted, (enough, most)).await?;
         if first.end.is_some() || first.movements.len() >= enough {
             return Ok(first);
         }
