@@ -36,6 +36,9 @@ pub struct Args {
     /// Keep its ids in this account's book from now on, as when it moves to another wallet.
     #[arg(long, value_name = "ADDRESS")]
     book: Option<HeadAddress>,
+    /// Go on although its ids stay behind in another account's book, so that the new one could pay them again.
+    #[arg(long, requires = "book")]
+    leave_ids: bool,
     /// The secret key of the account's owner.
     #[arg(
         long,
@@ -101,6 +104,17 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
             lost_at < Some(record.rekeys),
             "the key may not be changed, as the member shows an old record of the account: use another"
         );
+        if let Some(old) =
+            record.book.filter(|it| *it != account && book.is_some_and(|new| new != *it))
+        {
+            // A closed book is adopted whole by the one that it names.
+            ensure!(
+                args.leave_ids || record_of((client, &manifest), old, patience).await?.book == book,
+                "this run changed nothing: the account's ids are in the book of {old}, and would stay \
+                 there, so a resend could be paid again. Move that account to the new book first, or \
+                 add --leave-ids if no old id can reach the new wallet"
+            );
+        }
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
         let change = Rekey { account, key, book };
         if let Some(file) = &args.prepare {

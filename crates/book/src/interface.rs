@@ -22,11 +22,20 @@ pub struct Signer {
     /// By the user's word, snapshots from before this address existed, and before any former one did.
     pub since: u64,
     pub former_since: u64,
+    /// The journal follows an earlier head, and was not given this account's ids from there.
+    pub lacks_old_ids: bool,
 }
 
 impl Signer {
     pub fn new(key: SecretKey, address: Address) -> Self {
-        Self { key: key.into(), address, formers: Vec::new(), since: 0, former_since: 0 }
+        Self {
+            key: key.into(),
+            address,
+            formers: Vec::new(),
+            since: 0,
+            former_since: 0,
+            lacks_old_ids: false,
+        }
     }
 }
 

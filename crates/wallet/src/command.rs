@@ -1,5 +1,6 @@
 //! The engine for one run of a command, which pays named payments from one account.
 
+mod freed;
 mod progress;
 mod survey;
 
@@ -23,6 +24,7 @@ use crate::core::{Core, Handle, Ticket};
 use crate::journal::{Contents, Kind, Store, try_lock};
 use crate::report::explain_correction;
 use crate::{Node, Verifier};
+use freed::Freed;
 use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -38,6 +40,7 @@ pub struct Command {
     signer: Signer,
     folder: PathBuf,
     claims: Claims,
+    freed: Freed,
     say: Say,
     _lock: File,
 }
@@ -67,7 +70,16 @@ impl Command {
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
         let claims = Claims::open(journal, scope, signer.formers.clone())?;
-        Ok(Self { nodes, verifier, signer, folder, claims, say, _lock })
+        Ok(Self {
+            nodes,
+            verifier,
+            signer,
+            folder,
+            claims,
+            freed: Freed::new(journal, scope),
+            say,
+            _lock,
+        })
     }
 
     fn open_cache(&self, check: impl Fn(Store) -> io::Result<Cache<Store>>) -> Result<Contents> {
@@ -84,10 +96,11 @@ impl Command {
     /// `signed` gets each payment's transfer before it leaves.
     pub async fn run(
         self,
-        requests: Vec<Request>,
+        mut requests: Vec<Request>,
         patience: Duration,
         mut signed: impl FnMut(&Unsigned) + Send + 'static,
     ) -> Result<Vec<Reply>> {
+        self.freed.date(&mut requests)?;
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
         let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &[]))?;
         let claimed = self.claims.claim(&keys)?;
@@ -124,7 +137,7 @@ impl Command {
             let is_refused = matches!(reply, Err(Refusal::TooLittle { .. }));
             claimed.new.contains(key) && (is_refused || !has_signed.load(Relaxed))
         };
-        release(&self.claims, &keys, &replies, is_unsigned)?;
+        release((&self.claims, &self.freed), &keys, &replies, is_unsigned)?;
         outcome.map(|()| replies)
     }
 }
@@ -149,7 +162,7 @@ fn say_corrections(say: &Say, effects: &Effects) {
 
 /// Frees the ids that are not paid in this scope, and that nothing signed so far can pay.
 fn release(
-    claims: &Claims,
+    (claims, freed): (&Claims, &Freed),
     keys: &[IdHash],
     replies: &[Reply],
     is_unsigned: impl Fn(&IdHash, &Reply) -> bool,
@@ -163,6 +176,12 @@ fn release(
             _ => free.extend(Some(key).filter(|key| is_unsigned(key, reply))),
         }
     }
+    let has_failed = |it: &Reply| {
+        it.as_ref().is_ok_and(|it| {
+            matches!(it.state, State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
+        })
+    };
+    freed.add(&keys.iter().zip(replies).filter(|it| has_failed(it.1)).map(|it| *it.0).collect())?;
     claims.release(&(&free | &settled))?;
     claims.release_for_formers(&settled)
 }

@@ -112,6 +112,9 @@ struct AccountFiles {
     since: u64,
     #[serde(default)]
     former_since: u64,
+    /// It has paid no id in an earlier head.
+    #[serde(default)]
+    new: bool,
 }
 
 /// A checked configuration, with its keys and tokens read.
@@ -169,8 +172,10 @@ impl Setup {
         let is_needed = file.accounts.values().any(|it| it.owner.is_some() && it.address.is_none());
         let remembered = if is_needed { keys::remembered(&journal)? } else { BTreeMap::new() };
         for (name, account) in file.accounts {
+            let is_new = account.new;
             let signer = account.resolve(folder, head, remembered.get(&name));
-            let signer = signer.with_context(|| format!("`accounts.{name}`"))?;
+            let mut signer = signer.with_context(|| format!("`accounts.{name}`"))?;
+            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer);
             for address in signer.formers.iter().chain([&signer.address]) {
                 ensure!(addresses.insert(*address), "`accounts.{name}` repeats {address}");
             }
@@ -222,6 +227,7 @@ impl AccountFiles {
             "it names a sub-account: list the account, which has them all"
         );
         Ok(Signer {
+            lacks_old_ids: false,
             formers,
             since: self.since,
             former_since: self.former_since,

@@ -1,5 +1,6 @@
 //! A new journal. Ids belong to a book, so one that starts a book must know what came before it.
 
+mod adoption;
 mod checks;
 
 use std::collections::BTreeSet;
@@ -69,6 +70,10 @@ pub(crate) struct Legacy {
     settled: Option<u64>,
     archived: Vec<Archived>,
     settled_ms: u64,
+    /// Accounts that the old head shows to have had no ids.
+    unused: Vec<Address>,
+    /// Accounts whose ids from a head before that are in none of these parts.
+    incomplete: Vec<Address>,
 }
 
 struct OldJournal {
@@ -100,7 +105,14 @@ impl Legacy {
     /// Those whose books it has, if the file lists these.
     pub fn accounts(&self, listed: Vec<Address>) -> Vec<Address> {
         let archived = listed.into_iter().filter(|_| !self.archived.is_empty());
-        self.journals.iter().flat_map(|it| &it.accounts).copied().chain(archived).collect()
+        self.journals
+            .iter()
+            .flat_map(|it| &it.accounts)
+            .chain(&self.unused)
+            .copied()
+            .chain(archived)
+            .filter(|it| !self.incomplete.contains(it))
+            .collect()
     }
 
     pub fn folders(&self) -> impl Iterator<Item = &PathBuf> {
@@ -125,6 +137,9 @@ impl Setup {
         if is_first {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
+        if outlook.needs_dates {
+            self.adopt_old_ids(BOOK_PATIENCE).await?;
+        }
         Ok(outlook)
     }
 
@@ -134,7 +149,7 @@ impl Setup {
         folders: &[PathBuf],
         known: Option<(HeadId, &Records)>,
     ) -> Result<Legacy> {
-        let legacy = self.read_legacy(folders).await?;
+        let mut legacy = self.read_legacy(folders).await?;
         if let Some((head, _)) = known {
             // The balances of a head before the last have been moved once, and spent since.
             let mut of_journals = legacy.journals.iter().map(|it| it.contents.head);
@@ -154,6 +169,19 @@ impl Setup {
             let must_read = known.is_none() && !self.signers.values().all(|it| given.knows(it));
             let read = archive.filter(|_| must_read).map(|it| it.open()?.records()).transpose()?;
             self.require_all_ids(&given, known.or(read.as_ref()))?;
+            let (mut unused, mut incomplete) = (Vec::new(), Vec::new());
+            for signer in self.signers.values().filter(|it| !given.knows(it)) {
+                let Some(records) = known.or(read.as_ref()) else { break };
+                let own = || signer.formers.iter().copied().chain([signer.address]);
+                if own().all(|it| records.get(&it).is_none_or(|it| it.book.is_none())) {
+                    // It moved there, and no book adopted its ids.
+                    let has_moved =
+                        records.keys().any(|it| own().any(|own| it.is_signpost_of(own)));
+                    if has_moved { &mut incomplete } else { &mut unused }.extend(own());
+                }
+            }
+            legacy.unused.extend(unused);
+            legacy.incomplete.extend(incomplete);
         }
         Ok(legacy)
     }
@@ -220,7 +248,7 @@ impl Setup {
                     last.into_values().filter(|it| !is_whole || accounts.contains(it)).collect();
             }
         }
-        Ok(Legacy { journals, settled, archived, settled_ms })
+        Ok(Legacy { journals, settled, archived, settled_ms, ..Legacy::default() })
     }
 
     pub(crate) fn make_journal(&self, legacy: Legacy) -> Result<Outlook> {
@@ -228,7 +256,13 @@ impl Setup {
         Journal::create(&self.journal, self.head, |folder, cache| {
             self.note_past(folder, &legacy)?;
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
-            for OldJournal { folder: old_folder, contents: old, .. } in legacy.journals {
+            for OldJournal { folder: old_folder, contents: mut old, .. } in legacy.journals {
+                // An order from after the settlement has not failed, and is paid here on a resend.
+                old.tasks.retain(|it| {
+                    legacy.settled.is_none()
+                        || it.verdict.is_some()
+                        || it.created_at_ms < Some(legacy.settled_ms)
+                });
                 if let Some(why) = learnt::recall(&old_folder, &self.verifier)? {
                     warn!("the old journal's manifests are lost: {why:#}");
                 }

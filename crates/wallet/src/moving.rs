@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_book::Signer;
 use headwater_format::{Address, Entry, HeadId};
 
 use crate::init::Legacy;
@@ -51,9 +52,18 @@ struct Origin {
     head: HeadId,
     earlier_heads: Vec<HeadId>,
     folders: Vec<Vec<u8>>,
-    /// Those whose books it was given.
+    /// Those whose ids it was given, or that had none.
     accounts: Vec<Address>,
     is_stale: bool,
+}
+
+/// Whether this journal follows an earlier head, and may not know what the account paid there.
+pub fn lacks_ids_of(journal: &Path, Signer { address, formers, .. }: &Signer) -> bool {
+    let lacks = |origin: Origin| {
+        let has = |it: &Address| origin.accounts.contains(it);
+        !(origin.earlier_heads.is_empty() || formers.iter().chain([address]).any(has))
+    };
+    doubled::read_if_there(&journal.join(PAST_FILE)).map_or(true, |it| it.is_some_and(lacks))
 }
 
 impl Setup {

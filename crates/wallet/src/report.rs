@@ -314,7 +314,7 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
         }
         Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
         Refusal::Settled => not_ready(
-            "this head has settled, and has not paid this id: send it to the wallet of the next head",
+            "this head has settled, and has not paid this id: send it to the wallet of the next head, with its `created_at`",
         ),
         Refusal::LongRead => not_ready(LONG_READ),
         Refusal::Barred(bar) => not_ready(&explain_bar(*bar)),

@@ -138,6 +138,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     debts.iter().try_for_each(|it| it.note(&setup.journal))?;
     let placing = marks.place(&key, Views::new(ledger, &member.verifier.manifest(), owner), out);
     deposit::in_time(Instant::now() + ledger_patience, placing).await?;
+    setup.adopt_old_ids(HEAD_TIMEOUT).await?;
     for debt in debts {
         carrier.carry(debt.balances).await?;
         for account in debt.accounts {

@@ -3,10 +3,12 @@
 use headwater_devnet::{Spec, wait_for};
 use headwater_files::write_key;
 use headwater_format::{Address, Output, SecretKey};
+use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm};
+use super::moves::ended;
 use crate::support::*;
 
 async fn firm_with_heads(count: usize) -> Firm {
@@ -59,6 +61,7 @@ async fn no_payment_is_left_behind_unread() {
     let cursor = onward(read("/v1/incoming").await);
     firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
     firm.close(0).await;
+    firm.status_when(|it| it["condition"] == "settled").await;
     firm.pay("late", 1).await;
     // This page may never have arrived.
     let cursor = onward(read(&cursor).await);
@@ -102,5 +105,119 @@ async fn what_reaches_a_former_address_late_is_new_money_when_it_is_swept() {
     assert_eq!(
         items,
         [(received, FUNDS), (sweep, FUNDS - 110), (received, 30), (sweep, 10), (received, 20)]
+    );
+}
+
+#[tokio::test]
+async fn commands_pay_no_old_id_after_a_move_but_for_those_that_they_have_freed() {
+    let firm = firm_with_heads(2).await;
+    let (made, key) = (Time::now(), firm.folder.path().join("desk.key"));
+    let pay = |head, id: &str| {
+        let payer = format!("--from {} --key {}", firm.account, key.display());
+        firm.run_in(head, &format!("pay {} 100 --id {id} --created-at {made} {payer}", firm.payee))
+    };
+    firm.pay("wage", 100).await;
+    firm.close(0).await;
+    firm.pay("late", 1).await;
+    let cancelled = firm.call(Method::POST, "/v1/payments/unseen/cancel", &json!({})).await;
+    assert_eq!(cancelled["error"]["code"], "not_ready", "a copy with a later date may follow");
+    firm.process.stop().await.unwrap();
+    assert!(pay(0, "bonus").unwrap_err().contains("nothing was paid"));
+    run(&firm.home_with("next", &firm.config_in(1)), &firm.move_from(0, "first"));
+    assert!(pay(1, "wage").unwrap_err().contains("history is gone"));
+    pay(1, "bonus").unwrap();
+    assert_eq!(firm.owned_in(1).await, FUNDS - 100);
+}
+
+#[tokio::test]
+async fn an_account_that_is_added_after_a_move_leaves_old_ids_in_doubt() {
+    let firm = firm_with_heads(2).await;
+    let mut order = firm.order("invoice", 1);
+    (order["account"], order["created_at"]) = (json!("till"), json!(Time(1)));
+    firm.close(0).await;
+    firm.pay("late", 1).await;
+    firm.process.stop().await.unwrap();
+    let (mut config, key) = (firm.config_in(1), SecretKey::generate());
+    let moving = |home: &std::path::Path| _ = run(home, &firm.move_from(0, "first"));
+    let wallet = firm.serve("next", &config, moving).await;
+    write_key(&firm.folder.path().join("till.key"), &key).unwrap();
+    config["accounts"]["till"] = json!({ "key": "../till.key", "owner": firm.account.owner });
+    wallet.restart_with(&config).await;
+    let is_answer = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+    let answer = wallet.until(Method::POST, "/v1/payments", &order, is_answer).await;
+    assert_eq!(answer["error"]["code"], "pruned");
+    config["accounts"]["till"]["new"] = json!(true);
+    wallet.restart_with(&config).await;
+    assert_eq!(ended(&wallet, "/v1/payments", order).await["code"], "head_settled");
+
+    let till = Address::new(firm.account.owner, Some(key.public()));
+    let leave = format!("rekey {till} --book {till} --key {}", firm.owner_key());
+    assert!(firm.run_in(1, &leave).unwrap_err().contains("would stay there"));
+    firm.run_in(1, &format!("{leave} --leave-ids")).unwrap();
+}
+
+#[tokio::test]
+async fn an_order_from_after_the_settlement_stays_listed_and_is_paid_in_the_next_head() {
+    let firm = firm_with_heads(2).await;
+    let (admin, ledger) = (firm.net.ledger_admin().unwrap(), firm.net.ledger_client());
+    admin.set_block_ms(3_600_000).await.unwrap();
+    for index in [0, 1] {
+        firm.net.client(member(index)).unwrap().end(firm.head(0)).await.unwrap();
+    }
+    let settling = || async {
+        admin.mine(1).await?;
+        ledger.settled_ms(firm.head(0)).await?.ok_or(anyhow::anyhow!("it has not settled"))
+    };
+    let mut order = firm.order("late", 5);
+    order["created_at"] = json!(Time(wait_for(None, settling).await.unwrap()));
+    firm.until(Method::POST, "/v1/payments?wait_ms=0", &order, |it| it["status"] == "pending")
+        .await;
+    admin.set_block_ms(200).await.unwrap();
+    let is_sent_on =
+        |it: &Value| it["error"]["message"].as_str().is_some_and(|it| it.contains("next head"));
+    firm.until(Method::POST, "/v1/payments", &order, is_sent_on).await;
+    assert_eq!(
+        firm.call(Method::GET, "/v1/payments/late", &Value::Null).await["status"],
+        "pending"
+    );
+    firm.process.stop().await.unwrap();
+    let moving = |home: &std::path::Path| _ = run(home, &firm.move_from(0, "first"));
+    let wallet = firm.serve("next", &firm.config_in(1), moving).await;
+    assert_eq!(ended(&wallet, "/v1/payments", order).await["status"], "saved");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced key spends on the main ledger")]
+async fn a_replaced_key_spends_nothing_on_the_main_ledger() {
+    let firm = firm_with_heads(1).await;
+    firm.run_in(0, &format!("rekey {} --no-key --key {}", firm.account, firm.owner_key())).unwrap();
+    let entry = headwater_format::Entry::new(500, firm.account);
+    let inputs = firm.net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap();
+    let old_key = headwater_files::read_key(&firm.folder.path().join("desk.key")).unwrap();
+    let mut theft = headwater_format::Body::new(inputs, vec![Output::new(400, firm.payee)]);
+    theft.fee = 100;
+    let offered = firm.net.ledger_client().offer(&theft.sign([&old_key])).await;
+    assert!(offered.is_err(), "known issue: a replaced key spends on the main ledger");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an undated order that failed is paid once it has a date")]
+async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
+    let firm = firm_with_heads(2).await;
+    firm.close(0).await;
+    let mut order = firm.order("late", 5);
+    order["created_at"] = json!(Time::now());
+    assert_eq!(firm.pay("late", 5).await["code"], "head_settled");
+    firm.process.stop().await.unwrap();
+    firm.run_in(0, &format!("archive save {}", firm.folder.path().join("books").display()))
+        .unwrap();
+    let command = format!("wallet move --key {} --archive ../books", firm.owner_key());
+    let wallet = firm
+        .serve("next", &firm.config_in(1), |home: &std::path::Path| _ = run(home, &command))
+        .await;
+    let status = &ended(&wallet, "/v1/payments", order).await["status"];
+    assert!(
+        status != "saved",
+        "known issue: an undated order that failed is paid once it has a date"
     );
 }

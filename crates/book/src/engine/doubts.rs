@@ -45,6 +45,9 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn review_doubts(&mut self) {
         (self.doubts.sources, self.doubts.until_ms) = Default::default();
+        if self.accounts.signers.iter().any(|it| it.lacks_old_ids) {
+            self.doubts.until_ms = self.memory.earlier_settled_ms.checked_sub(1);
+        }
         let lacking = self.sources.iter().filter(|it| it.1.gone_until_ms.is_some()).map(|it| it.0);
         lacking.collect::<Vec<_>>().into_iter().for_each(|source| self.weigh_doubt(source));
     }

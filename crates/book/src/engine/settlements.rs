@@ -14,10 +14,19 @@ use crate::*;
 pub const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
 
 impl<R: Rows> Engine<R> {
-    /// In the head that has settled: the next one would pay it.
-    pub(super) fn refuse_to_fail(&self, task: &Task) -> Option<Refusal> {
+    /// In the head that has settled: the next one would pay it. So it might for a new cancellation
+    /// with no date, whose order is still on its way with one.
+    pub(super) fn refuse_to_fail(&self, task: &Task, is_new: bool) -> Option<Refusal> {
         let settled_ms = self.status?.settled_ms.unwrap_or(self.clock.time_ms());
-        (task.created_at_ms >= Some(settled_ms)).then_some(Refusal::Settled)
+        let may_be_later = task.created_at_ms.is_none() && is_new && task.verdict.is_some();
+        (may_be_later || task.created_at_ms >= Some(settled_ms)).then_some(Refusal::Settled)
+    }
+
+    /// For a pending order from after the settlement. It stays listed, and its caller is sent on.
+    pub(super) fn reply_if_stranded(&self, key: IdHash, request: &Request) -> Option<Reply> {
+        let task = &self.open.get(&key).filter(|_| self.has_ended())?.task;
+        let refusal = self.refuse_to_fail(task, false)?;
+        Some(if request.is_look() { Ok(self.report_open(key)) } else { Err(refusal) })
     }
 
     /// The book has ended without the id, which shows as much as a link would. It is listed last.

@@ -30,7 +30,9 @@ impl<R: Rows> Engine<R> {
 
     /// Does all but take a new id.
     pub(super) fn consider(&mut self, key: IdHash, request: &Request) -> io::Result<Outcome> {
-        let reply = if self.open.contains_key(&key) {
+        let reply = if let Some(reply) = self.reply_if_stranded(key, request) {
+            reply
+        } else if self.open.contains_key(&key) {
             if request.action == Action::Cancel && !request.is_look() {
                 self.cancel(key);
             }
@@ -212,7 +214,9 @@ impl<R: Rows> Engine<R> {
             _ if must_wait => Some(self.refusal_to_wait()),
             _ if doubt.is_some() => doubt,
             // A look records nothing, so it gets no ending: a service's must hold in the next head.
-            _ if self.has_ended() && (!is_look || self.is_command) => self.refuse_to_fail(task),
+            _ if self.has_ended() && (!is_look || self.is_command) => {
+                self.refuse_to_fail(task, true)
+            }
             _ if is_look => Some(Refusal::NotFound),
             _ if undated.is_some() => undated,
             _ => from
@@ -270,8 +274,10 @@ impl<R: Rows> Engine<R> {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(&task)?;
                 self.decide(key, Err(doubt));
-            } else if let Some(refusal) = self.refuse_to_fail(&task).filter(|_| self.has_ended()) {
-                self.decide(key, Err(refusal));
+            } else if let Some(refusal) =
+                self.refuse_to_fail(&task, false).filter(|_| self.has_ended())
+            {
+                self.effects.decided.push((key, Err(refusal)));
             } else if self.has_ended() {
                 let record = self.fail_as_settled(task)?;
                 self.end(key, record)?;

@@ -54,9 +54,9 @@ impl World {
                 require!(W2, !must_know, "{id} had ended, and is lost");
                 request.action == Action::Look
             }
-            Refusal::Settled => {
-                self.head.settled_ms.is_some_and(|it| request.created_at_ms >= Some(it))
-            }
+            Refusal::Settled => self.head.settled_ms.is_some_and(|it| {
+                request.created_at_ms.map_or(request.action == Action::Cancel, |date| date >= it)
+            }),
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);

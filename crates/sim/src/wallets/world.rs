@@ -41,7 +41,7 @@ pub fn owner() -> PublicKey {
 pub fn account(number: usize) -> Signer {
     let key = key("account", number);
     let address = Address::new(owner(), Some(key.public()));
-    Signer { key, address, formers: Vec::new(), since: 0, former_since: 0 }
+    Signer { key, address, formers: Vec::new(), since: 0, former_since: 0, lacks_old_ids: false }
 }
 
 /// One that is somebody else's.

@@ -38,6 +38,8 @@ impl Command {
         own_ids: impl Iterator<Item = &str>,
         patience: Duration,
     ) -> Result<Survey> {
+        let orders = &mut orders.to_vec();
+        self.freed.date(orders)?;
         let own_ids = own_ids.map(IdHash::of).collect();
         let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
         let outputs: Vec<_> = orders.iter().filter_map(output_of).collect();
@@ -76,7 +78,7 @@ impl Command {
         });
         let core = Core::new(config(self.signer), contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
-        release(&self.claims, &keys, &survey.replies, |_, _| false)?;
+        release((&self.claims, &self.freed), &keys, &survey.replies, |_, _| false)?;
         Ok(survey)
     }
 }
