@@ -27,7 +27,13 @@ impl Market {
     /// The first member's statement, in the format that the file's name chooses.
     fn written(&self, file: &str, options: &str) -> String {
         let (own, node) = (self.net.head_address(member(0)), &self.node);
-        run(&self.folder, &format!("statement {own} --asset EUR --out {file} {node} {options}"));
+        run(
+            &self.folder,
+            &format!(
+                "statement {own} --asset EUR --out {file} {node} {options} --ledger {}",
+                self.net.plan().ledger_url()
+            ),
+        );
         std::fs::read_to_string(self.folder.join(file)).unwrap()
     }
 
@@ -76,7 +82,7 @@ async fn a_settled_archive_gives_the_period_of_its_settlement() {
     market.settle().await;
     let paid_out = market.written_json("--to 2200-01-01")["paid_out"].take();
     assert_eq!(paid_out["amount"], "-1000000");
-    run(folder, &format!("archive save books {node}"));
+    run(folder, &format!("archive save books {node} --ledger {}", market.net.plan().ledger_url()));
     let archived = market.written_json("--to 2200-01-01 --archive books");
     assert_eq!(archived["paid_out"]["id"], paid_out["id"]);
 }

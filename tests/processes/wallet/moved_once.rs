@@ -126,7 +126,7 @@ async fn commands_pay_no_old_id_after_a_move_but_for_those_that_they_have_freed(
     run(&firm.home_with("next", &firm.config_in(1)), &firm.move_from(0, "first"));
     assert!(pay(1, "wage").unwrap_err().contains("history is gone"));
     pay(1, "bonus").unwrap();
-    assert_eq!(firm.owned_in(1).await, FUNDS - 100);
+    assert_eq!(firm.owned_in(1).await, FUNDS - 200);
 }
 
 #[tokio::test]

@@ -1,0 +1,15 @@
+# An old record passed for a change of key
+
+**Found by:** A model tester, on real processes.
+
+**How it showed:** `rekey --no-key` exited 0 on a replayed proof, and the stolen key went on. A deposit also refunded to a replaced key's address when the member said `not_ready`.
+
+**Cause:** A record's proof has no freshness, and a `Rekey` had one possible body.
+
+**Fix:** `rekey` always signs, with a nonce as `valid_until`, and succeeds only on that transfer's receipt. A refund always goes to the owner's plain address.
+
+**Other options and wrong guesses:** Refunding to the account when a fresh header proves its key would make the address depend on how busy the head is. The outside checker relied on the one body, so `rekey` prints its nonce. `send` of a file that was used long ago still rests on the member for whether a later change has come.
+
+**Cost:** Each run counts as a change, and so voids a change that was signed in advance.
+
+**Tests:** `an_old_record_does_not_pass_for_a_change_of_key`, `a_deposit_from_an_account_refunds_to_its_owner`.

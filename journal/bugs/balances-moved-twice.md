@@ -1,0 +1,15 @@
+# Balances moved twice
+
+**Found by:** A model tester, reading the code. Another then showed it on real processes.
+
+**How it showed:** With the command's journal lost, `wallet move` paid an older head's balances again, or filled two heads. A move whose new head ended halfway could not be finished, and one that lacked an asset's least deposit stopped with the coin at the carrier.
+
+**Cause:** Only a local journal knew of earlier moves, and nothing checked the funds first.
+
+**Fix:** The owner marks each account on the main ledger with its target, and waits until that is final, so the first of two racing moves wins. A mark lapses only if its head has settled with no carrier's deposit. The new journal keeps what is owed, and a move from that head brings what the carrier had not paid. Funds are checked before the mark.
+
+**Other options and wrong guesses:** The ledger indexes only deposits by tag, and a deposit for each account would cost the least deposit each. An output of 1 to a hashed address needs no new ledger rule. Moves by 0.8.0 have no mark, so the blocks since the settlement are searched for the owner's deposits to its carrier.
+
+**Cost:** About 11 more blocks, one fee, 1 coin an account, and that search.
+
+**Tests:** `an_older_heads_balances_do_not_move_again_whatever_journal_is_lost`, `a_move_whose_new_head_ends_halfway_goes_on_from_there`. No test covers a move by 0.8.0, or a carrier that had paid only some.

@@ -1,0 +1,15 @@
+# Income that nobody had seen came back as a sweep
+
+**Found by:** A model tester, on real processes.
+
+**How it showed:** A customer's payment was in no page that the firm had read and in no post. After a move, or the sweep of a former address, it showed only inside a `sweep`.
+
+**Cause:** The wallet knew nothing of its readers, skipped accounts that no journal had, and took all from a former address as credited.
+
+**Fix:** The journal notes each token's feeds, and whether it has had an empty page past the settlement. A move needs that, and each account's webhook place, or `--credited`. What a sweep brings beyond the former address's balance at its feed's end is `received`.
+
+**Other options and wrong guesses:** Keeping every cursor would write at each poll. Two facts a reader are enough.
+
+**Cost:** One look at a feed counts as a reader. The first sweep from a former address reads that address's history, once in each run.
+
+**Tests:** `no_payment_is_left_behind_unread`, `no_payment_is_left_behind_unposted`, `what_reaches_a_former_address_late_is_new_money_when_it_is_swept`.
