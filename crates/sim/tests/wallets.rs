@@ -87,7 +87,8 @@ fn a_seed_replays_exactly() {
 
 /// A panic does not count: the loss must show as what a caller or a payee would see.
 fn assert_seeds_catch(rule: &'static str, promises: &[Promise]) {
-    let caught = (0..MOST_SEEDS_FOR_A_MUTANT).find_map(|seed| {
+    let mut seeds = (0..MOST_SEEDS_FOR_A_MUTANT).flat_map(|it| [it, 10_000_000 + it]);
+    let caught = seeds.find_map(|seed| {
         let violation = with_mutant(rule, || simulate_wallets(seed).verdict)?.err()?;
         promises.contains(&violation.promise).then_some((seed, violation))
     });

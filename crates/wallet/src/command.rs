@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use headwater_book::*;
 use headwater_files::{Readers, create_folder};
+use headwater_format::TransferId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::claims::Claims;
@@ -38,6 +39,7 @@ pub struct Command {
     nodes: Vec<Node>,
     verifier: Arc<Verifier>,
     signer: Signer,
+    disowned: Vec<TransferId>,
     folder: PathBuf,
     claims: Claims,
     freed: Freed,
@@ -74,12 +76,18 @@ impl Command {
             nodes,
             verifier,
             signer,
+            disowned: Vec::new(),
             folder,
             claims,
             freed: Freed::new(journal, scope),
             say,
             _lock,
         })
+    }
+
+    /// See [`Config::disowned`].
+    pub fn disowning(self, disowned: Vec<TransferId>) -> Self {
+        Self { disowned, ..self }
     }
 
     fn open_cache(&self, check: impl Fn(Store) -> io::Result<Cache<Store>>) -> Result<Contents> {
@@ -118,7 +126,7 @@ impl Command {
             say_corrections(&say, effects);
             Ok(false)
         });
-        let core = Core::new(config(self.signer), contents, keeper)?;
+        let core = Core::new(config(self.signer, self.disowned), contents, keeper)?;
         let progress = Progress::new(patience, &self.say);
         let work = async |core: Handle| {
             let mut link = core.members.link.clone();
@@ -142,13 +150,13 @@ impl Command {
     }
 }
 
-fn config(signer: Signer) -> Config {
+fn config(signer: Signer, disowned: Vec<TransferId>) -> Config {
     Config {
         role: Role::Command,
         signers: vec![signer],
         seed: rand::random(),
         may_have_forgotten: false,
-        disowned: Vec::new(),
+        disowned,
     }
 }
 

@@ -18,6 +18,7 @@ pub const ID_PREFIX: &str = "headwater.lapsed.";
 const INTERVAL: Duration = Duration::from_secs(1);
 /// With very many open offers, it rests this many times as long as their list has taken.
 const REST_FACTOR: u32 = 10;
+const SECOND_OPINION_PASSES: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Ends when the core does.
@@ -29,7 +30,7 @@ pub async fn take_back_all(service: &ServiceState) -> Option<()> {
 }
 
 async fn take_back_in_each_block(service: &ServiceState) -> Option<()> {
-    let mut done_at = None;
+    let (mut done_at, mut passes) = (None, 0);
     loop {
         sleep(INTERVAL).await;
         let look = |it: &mut crate::core::Wallet| {
@@ -39,23 +40,41 @@ async fn take_back_in_each_block(service: &ServiceState) -> Option<()> {
         else {
             continue;
         };
+        // The member in use may hide offers, so now and then the next of all is asked too.
+        passes += 1;
+        let other = (passes % SECOND_OPINION_PASSES == 0)
+            .then(|| passes / SECOND_OPINION_PASSES % service.core.members.count());
         for account in service.accounts.values() {
-            if let Err(why) = take_back(service, account.address, height).await {
-                debug!("lapsed offers wait for the next block: {why:#}");
+            for node in [None].into_iter().chain(other.map(Some)) {
+                if let Err(why) = take_back(service, account.address, height, node).await {
+                    debug!("lapsed offers wait for the next block: {why:#}");
+                }
             }
         }
         done_at = Some(height);
     }
 }
 
-async fn take_back(service: &ServiceState, account: Address, height: u64) -> Result<()> {
+/// With no `node`, it goes by the member in use.
+async fn take_back(
+    service: &ServiceState,
+    account: Address,
+    height: u64,
+    node: Option<usize>,
+) -> Result<()> {
     let core = &service.core;
     let ending = core.inspect(|it| it.offers_being_ended()).await.context("stopping")?;
     let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts: true, ..<_>::default() };
     loop {
         let (began, asked) = (Instant::now(), &query);
         let ask = |it: Node| async move { Ok(it.client.offers(&account, asked.clone()).await?) };
-        let page = core.members.ask(ask).await?;
+        let page = match node {
+            None => core.members.ask(ask).await?,
+            Some(index) => {
+                core.members.status_of(index).await?;
+                timeout_at(began + PATIENCE, ask(core.members.node(index))).await??
+            }
+        };
         let rest = REST_FACTOR * began.elapsed();
         let own = page
             .offers

@@ -21,7 +21,8 @@ impl PayerArgs {
         let (signer, folder) = (self.account(head)?, self.journal_folder(head)?);
         let say = Arc::new(move |line| out.progress(line));
         let (nodes, verifier) = (member.nodes.clone(), member.verifier.clone());
-        Command::open(nodes, verifier, signer, &folder, deadline, say).await
+        let command = Command::open(nodes, verifier, signer, &folder, deadline, say).await?;
+        Ok(command.disowning(self.disowned.clone()))
     }
 
     pub fn request(&self, id: &str, action: Action) -> Request {

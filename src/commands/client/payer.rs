@@ -69,6 +69,9 @@ pub struct PayerArgs {
     /// The same for the keys of --former.
     #[arg(long, value_name = "SNAPSHOT", default_value_t = 0, hide_default_value = true)]
     former_since: u64,
+    /// With an id, a thief's or a stranger's transfer that is to bar nothing. Give it on every run.
+    #[arg(long, value_name = "TRANSFER")]
+    pub(super) disowned: Vec<headwater_format::TransferId>,
     /// With an id, read every snapshot however long that takes, and also at your own member.
     #[arg(long)]
     read_all: bool,

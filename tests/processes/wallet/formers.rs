@@ -55,3 +55,20 @@ async fn a_former_addresss_offer_is_listed_and_is_taken_back_once_that_is_an_acc
     firm.restart_with(&config).await;
     firm.status_when(|it| it["accounts"]["desk"]["available"] == *FUNDS.to_string()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_paid_order_of_an_account_that_was_taken_out_stops_no_start_once_the_cache_is_lost() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    Desk::new(&firm.net, firm.folder.path()).account("till", 5).await;
+    let without = firm.config.clone();
+    firm.config["accounts"]["till"] = json!({ "key": "../till.key" });
+    let firm = firm.started().await;
+    let mut order = firm.order("old", 5);
+    order["account"] = json!("till");
+    firm.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
+    firm.process.stop().await.unwrap();
+    firm.restart_with(&without).await;
+    assert_eq!(firm.pay("new", 5).await["status"], "saved");
+    firm.crash_and(|_| std::fs::remove_dir_all(firm.home.join("journal/cache")).unwrap()).await;
+    assert_eq!(firm.pay("newer", 5).await["status"], "saved");
+}

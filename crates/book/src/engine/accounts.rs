@@ -13,7 +13,8 @@ use super::{Engine, Recurring, Stage};
 use crate::*;
 
 const MAX_ASKED: usize = 256;
-/// One record is read again in this time, so that a new key shows with no payment.
+/// One record is read again in this time, so that a new key shows with no payment. So are those of
+/// all accounts that wait for one.
 const REFRESH_INTERVAL_MS: u64 = 500;
 /// Bounds a circle of heirs.
 const MAX_GENERATIONS: usize = 256;
@@ -155,11 +156,16 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn ask_records(&mut self) {
-        let accounts = &mut self.accounts;
         if self.stage == Stage::Ready
-            && accounts.wanted.is_empty()
-            && accounts.refresh.begin(self.now_ms)
+            && self.accounts.wanted.is_empty()
+            && self.accounts.refresh.begin(self.now_ms)
         {
+            let all = self.accounts.signers.iter().map(|it| it.address);
+            let keyless: Vec<_> = all
+                .filter(|it| !self.has_key_of(*it) && !mutant("wallet-lets-a-new-key-wait"))
+                .collect();
+            let accounts = &mut self.accounts;
+            keyless.into_iter().for_each(|it| accounts.want_record(it));
             let mut later = accounts
                 .refreshed
                 .iter()
@@ -169,6 +175,7 @@ impl<R: Rows> Engine<R> {
             accounts.refreshed.into_iter().for_each(|it| accounts.want_record(it));
             accounts.refresh.rest_until(self.now_ms + REFRESH_INTERVAL_MS);
         }
+        let accounts = &mut self.accounts;
         while accounts.asked.len() < MAX_ASKED
             && let Some(account) = accounts.unasked.pop_front()
         {

@@ -13,6 +13,7 @@ use super::Engine;
 use super::lines::Line;
 use super::signing::MAX_PIECES;
 use super::suspicions::Suspicion;
+use super::turns::Turn;
 use crate::flights::{Flight, Purpose};
 use crate::*;
 
@@ -34,6 +35,7 @@ pub struct Setbacks {
     pub read: u64,
     pub suspicion: Option<Suspicion>,
     pub connections: u64,
+    pub turn: Turn,
     must_resend: bool,
     /// An id that is on its way has been cancelled.
     pub is_outdated: bool,
@@ -58,6 +60,7 @@ impl Default for Setbacks {
             read: 0,
             suspicion: None,
             connections: 0,
+            turn: Turn::default(),
             must_resend: false,
             is_outdated: false,
             moved_ms: 0,
@@ -142,6 +145,7 @@ impl<R: Rows> Engine<R> {
             }
         }
         let setbacks = &mut self.setbacks;
+        setbacks.turn.note_saved(setbacks.moved_ms, self.now_ms);
         (setbacks.pauses, setbacks.moved_ms, setbacks.must_resend) =
             (PAUSES.build(), self.now_ms, false);
         setbacks.is_outdated &= !self.flights.is_empty();
@@ -250,6 +254,12 @@ impl<R: Rows> Engine<R> {
         self.flights.slow_down();
         self.pause();
         self.start_again();
+    }
+
+    /// Another writer has taken the tip. Its next pause is short, so the wallet must not back off.
+    pub(super) fn try_again_at_once(&mut self) {
+        (self.setbacks.pauses, self.setbacks.not_before_ms) = (PAUSES.build(), 0);
+        self.setbacks.turn.note_other_writer(self.now_ms);
     }
 
     pub(super) fn pause(&mut self) {

@@ -21,8 +21,9 @@ pub struct Batch {
     first_listing: u64,
     /// The pockets that it waits for, each with the listing that it needs.
     unlisted: Vec<(Pocket, u64)>,
-    /// Another wallet may have paid the batch, so money is too little only after this read of the book.
-    read: Option<u64>,
+    /// Another wallet may have paid the batch, so money is too little only after this read of the book,
+    /// which was asked for after the pocket got the listing of that number.
+    read: Option<(u64, Pocket, u64)>,
 }
 
 impl<R: Rows> Engine<R> {
@@ -65,7 +66,7 @@ impl<R: Rows> Engine<R> {
             }
             batch.unlisted.pop();
         }
-        if batch.read.is_some_and(|it| !self.has_read_all(it)) {
+        if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
         let (mut new, mut places, mut needs) =
@@ -112,8 +113,11 @@ impl<R: Rows> Engine<R> {
         for (pocket, need) in needs {
             let has = has_left(self.purse(pocket));
             if has < need && !mutant("wallet-takes-any-batch") {
-                let is_sure = batch.read.is_some();
-                batch.read = Some(self.want_all_read());
+                let listing = self.purse(pocket).fresh;
+                let is_sure = batch.read.is_some_and(|it| {
+                    (it.1, it.2) == (pocket, listing) || mutant("wallet-refuses-by-an-old-read")
+                });
+                batch.read = Some((self.want_all_read(), pocket, listing));
                 return Ok(is_sure.then_some(Err(Refusal::TooLittle { has })));
             }
         }

@@ -1,7 +1,9 @@
-//! Gathering bulk withdrawals into lists, each of which takes one of the head's few unpaid places.
+//! Giving the head's few places for unpaid withdrawals to those that came first. Bulk ones are
+//! gathered into lists, each of which takes one place.
 //!
 //! The ledger hears of withdrawals once a block, so waiting for the next one costs a list little.
 
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use headwater_format::limits::MAX_LISTED;
@@ -17,25 +19,54 @@ use crate::*;
 /// For a ledger whose blocks do not come by themselves.
 const LONGEST_WAIT_MS: u64 = 30_000;
 
+type ForOnePlace = (Pocket, Vec<IdHash>);
+
 impl<R: Rows> Engine<R> {
-    pub(super) fn link_lists(&mut self) {
+    /// The head takes the first ones that it has places for, so they are signed in order of arrival.
+    pub(super) fn link_withdrawals(&mut self) {
         let is_overdue = self.now_ms >= self.lines.lists_due_ms;
-        let mut from = Unbounded;
+        let mut line = self.withdrawals_that_are_due(is_overdue);
         while self.withdrawal_room().min(self.flights.room()) > 0
-            && let Some((&(pocket, _), first)) = self.lines.lists.range((from, Unbounded)).next()
+            && let Some((_, (pocket, keys))) = line.pop_first()
         {
-            let waiting = self.lines.lists.range((pocket, 0)..=(pocket, u64::MAX));
-            let keys: Vec<_> = waiting.map(|it| *it.1).take(MAX_LISTED).collect();
-            let has_waited = self.open[first].line != Line::List(self.height());
-            let is_due = keys.len() == MAX_LISTED || has_waited || is_overdue || self.is_command;
-            if !(is_due && self.purse(pocket).is_listed && self.link_list(pocket, keys)) {
-                self.want_listing(pocket, 0);
-                from = Excluded((pocket, u64::MAX));
+            let is_list = self.open[&keys[0]].task.is_bulk;
+            if !self.purse(pocket).is_listed {
+                line.values().for_each(|it| self.want_listing(it.0, 0));
+                return self.want_listing(pocket, 0);
+            } else if self.link_list(pocket, keys) && is_list {
+                line.extend(self.list_if_due(pocket, is_overdue));
             }
         }
         if is_overdue || self.lines.lists.is_empty() {
             self.lines.lists_due_ms = self.now_ms + LONGEST_WAIT_MS;
         }
+    }
+
+    fn withdrawals_that_are_due(&self, is_overdue: bool) -> BTreeMap<u64, ForOnePlace> {
+        let (room, mut from) = (self.withdrawal_room(), Unbounded);
+        let single = |(arrival, key): (&u64, &IdHash)| {
+            Some((*arrival, (self.open[key].pocket?, vec![*key])))
+        };
+        let mut line: BTreeMap<_, _> =
+            self.lines.withdrawals.iter().take(room).filter_map(single).collect();
+        while room > 0
+            && let Some((&(pocket, _), _)) = self.lines.lists.range((from, Unbounded)).next()
+        {
+            line.extend(self.list_if_due(pocket, is_overdue));
+            from = Excluded((pocket, u64::MAX));
+        }
+        line
+    }
+
+    /// The pocket's next list, with the arrival of its first order.
+    fn list_if_due(&self, pocket: Pocket, is_overdue: bool) -> Option<(u64, ForOnePlace)> {
+        let waiting = self.lines.lists.range((pocket, 0)..=(pocket, u64::MAX));
+        let keys: Vec<_> = waiting.map(|it| *it.1).take(MAX_LISTED).collect();
+        let first = &self.open[keys.first()?];
+        let has_waited = first.line != Line::List(self.height()) || first.was_signed;
+        let is_due = keys.len() == MAX_LISTED || has_waited || is_overdue || self.is_command;
+        let arrival = first.arrival + (u64::from(mutant("wallet-lets-lists-go-last")) << 63);
+        is_due.then_some((arrival, (pocket, keys)))
     }
 
     /// Takes each of these out of the line. False if they stay, as merges must be saved first.
@@ -60,6 +91,10 @@ impl<R: Rows> Engine<R> {
         }
         let gathered = match keys[..] {
             [] => return true,
+            [only] if let Some(coin) = self.purse(pocket).exactly(sum) => {
+                self.link_payment(only, pocket, Some(coin));
+                return true;
+            }
             [only] => return self.split_and_pay(pocket, vec![(only, sum)], sum),
             _ => self.gather(pocket, sum, 1),
         };

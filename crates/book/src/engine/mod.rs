@@ -25,6 +25,7 @@ mod splits;
 mod suspicions;
 mod tasks;
 mod tokens;
+mod turns;
 
 use std::collections::HashSet;
 use std::io;

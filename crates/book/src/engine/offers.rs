@@ -1,12 +1,13 @@
 //! Orders whose offers may be gone.
 //!
 //! The head checks an offer's terms, so a wallet signs for one without asking. But a link that fails
-//! wastes all that are signed behind it. So for a while after one has, the wallet asks first.
+//! wastes all that are signed behind it. So for a while after one has, the wallet asks first
+//! about the offers of that address.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use headwater_format::limits::MAX_NAMED_OFFERS;
-use headwater_format::{EntryId, Offered};
+use headwater_format::{Address, EntryId, Offered};
 use headwater_mutants::mutant;
 
 use super::Engine;
@@ -15,11 +16,14 @@ use crate::flights::Purpose;
 use crate::*;
 
 const WARY_MS: u64 = 10_000;
+/// Once so many addresses have had an offer fail, it asks about all. One customer cannot cause that.
+const WARY_OF_ALL: usize = 3;
 const MAX_QUESTIONS: usize = 64;
 
 #[derive(Default)]
 pub struct Checks {
-    wary_until_ms: u64,
+    wary_until_ms: BTreeMap<Address, u64>,
+    all_until_ms: u64,
     tickets: u64,
     asked: HashMap<u64, Vec<(IdHash, Offered)>>,
 }
@@ -33,9 +37,20 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn doubts_offer(&self, task: &Task) -> bool {
-        self.now_ms < self.offers.wary_until_ms
-            && task.order.as_ref().is_some_and(|it| it.takes.is_some())
+        let Checks { wary_until_ms, all_until_ms, .. } = &self.offers;
+        let is_wary =
+            |of| self.now_ms < *all_until_ms || Some(&self.now_ms) < wary_until_ms.get(of);
+        task.order.as_ref().is_some_and(|it| it.takes.is_some() && is_wary(&it.from))
             && !mutant("wallet-never-asks-for-offers")
+    }
+
+    fn grow_wary(&mut self, address: Address) {
+        let (Checks { wary_until_ms, all_until_ms, .. }, now_ms) = (&mut self.offers, self.now_ms);
+        wary_until_ms.retain(|_, until_ms| now_ms < *until_ms);
+        wary_until_ms.insert(address, now_ms + WARY_MS);
+        if wary_until_ms.len() >= WARY_OF_ALL || mutant("wallet-doubts-all-offers") {
+            (*all_until_ms, *wary_until_ms) = (now_ms + WARY_MS, BTreeMap::new());
+        }
     }
 
     /// The first flight has failed. Returns its id if a member had shown its offer open: that may be
@@ -45,8 +60,9 @@ impl<R: Rows> Engine<R> {
         let (Purpose::Ends(key), Some(_)) = (&first.purpose, &first.body.link()?.takes) else {
             return None;
         };
-        self.offers.wary_until_ms = self.now_ms + WARY_MS;
-        self.open.get(key)?.is_offer_seen.then_some(*key)
+        let key = *key;
+        self.grow_wary(first.from);
+        self.open.get(&key)?.is_offer_seen.then_some(key)
     }
 
     pub(super) fn ask_offers(&mut self) {
@@ -85,8 +101,8 @@ impl<R: Rows> Engine<R> {
             } else {
                 let is_there = shown.iter().any(|it| it.entry == offered.entry);
                 let why = if is_there { Unpaid::OtherTerms } else { Unpaid::OfferGone };
+                open.pocket.into_iter().for_each(|it| self.grow_wary(it.address));
                 self.amend(key, |open| open.task.verdict = Some(why));
-                self.offers.wary_until_ms = self.now_ms + WARY_MS;
             }
             self.enqueue(key);
         }

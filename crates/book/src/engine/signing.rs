@@ -52,7 +52,10 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn sign_all(&mut self) {
-        if self.standing() != Standing::Current || !self.can_link() {
+        if self.standing() != Standing::Current
+            || !self.can_link()
+            || self.setbacks.turn.is_given_up(self.now_ms)
+        {
             return;
         }
         self.recall_aside();
@@ -61,8 +64,6 @@ impl<R: Rows> Engine<R> {
         {
             self.enqueue(key);
         }
-        let waiting = self.lines.withdrawals.values().take(self.withdrawal_room());
-        waiting.copied().collect::<Vec<_>>().into_iter().for_each(|key| self.enqueue(key));
         self.expire_orders();
         while self.flights.room() > 0
             && !(self.lines.verdicts.is_empty() && self.lines.turns.is_empty())
@@ -76,7 +77,7 @@ impl<R: Rows> Engine<R> {
                 self.pay_from(pocket);
             }
         }
-        self.link_lists();
+        self.link_withdrawals();
     }
 
     fn expire_orders(&mut self) {
@@ -105,7 +106,7 @@ impl<R: Rows> Engine<R> {
         } else if self.has_key_of(pocket.address) && !self.purse(pocket).is_listed {
             return self.want_listing(pocket, 0);
         }
-        let (height, mut withdrawal_room) = (self.height(), self.withdrawal_room());
+        let height = self.height();
         let (mut pieces, mut sum) = (Vec::new(), 0u64);
         let queue = self.lines.purses[&pocket].queue.values();
         for key in queue
@@ -140,16 +141,10 @@ impl<R: Rows> Engine<R> {
                     true => self.set_aside(key, false),
                     false => self.fail(key, has),
                 }
-            } else if is_withdrawal && open.task.is_bulk {
-                self.amend(key, |open| {
-                    (open.line, open.task.is_funded) = (Line::List(height), true)
-                });
-            } else if is_withdrawal && withdrawal_room == 0 {
-                self.amend(key, |open| {
-                    (open.line, open.task.is_funded) = (Line::Withdrawals, true)
-                });
+            } else if is_withdrawal {
+                let line = if open.task.is_bulk { Line::List(height) } else { Line::Withdrawals };
+                self.amend(key, |open| (open.line, open.task.is_funded) = (line, true));
             } else {
-                withdrawal_room -= usize::from(is_withdrawal);
                 match purse.exactly(amount) {
                     Some(coin) if pieces.is_empty() => self.link_payment(key, pocket, Some(coin)),
                     _ => (_, sum) = (pieces.push((key, amount)), sum + amount),

@@ -13,6 +13,7 @@ mod payouts;
 mod reuses;
 mod stops;
 mod thieves;
+mod turns;
 
 use headwater_book::old::{Import, Memo};
 use headwater_book::*;

@@ -80,6 +80,8 @@ pub struct Wallet {
     /// Its member lies.
     pub is_lied_to: bool,
     pub has_heard_lies: bool,
+    /// Its transfers take so much longer to reach the head.
+    pub lag_us: u64,
     /// What the member in use adds to each listing. Another member does not.
     pub padding: Vec<Coin>,
     /// In this run: what it was denied of history, and whether it has got to pay.
@@ -434,8 +436,8 @@ impl World {
                     transfers.iter().map(|it| it.tag).collect::<Vec<_>>()
                 )
             });
-            let arrival_us =
-                (self.agenda.now_us() + self.delay_us()).max(self.wallets[index].sent_until_us);
+            let arrival_us = (self.agenda.now_us() + self.delay_us() + self.wallets[index].lag_us)
+                .max(self.wallets[index].sent_until_us);
             self.wallets[index].sent_until_us = arrival_us;
             self.agenda.at(arrival_us, Step::Submit(run, transfers));
         }
@@ -445,7 +447,7 @@ impl World {
             self.check_batch(index, &requests, outcome)?;
         }
         for (key, reply) in decided {
-            let id = self.wallets[index].ids[&key].clone();
+            let Some(id) = self.wallets[index].ids.get(&key).cloned() else { continue };
             let request = Request {
                 created_at_ms: self.invoices.all[&id].created_at_ms,
                 ..Request::new(id, Action::Look)

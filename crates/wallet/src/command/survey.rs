@@ -76,7 +76,7 @@ impl Command {
             say_corrections(&say, effects);
             Ok(false)
         });
-        let core = Core::new(config(self.signer), contents, keeper)?;
+        let core = Core::new(config(self.signer, self.disowned), contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
         release((&self.claims, &self.freed), &keys, &survey.replies, |_, _| false)?;
         Ok(survey)

@@ -169,6 +169,14 @@ impl Journal {
                 );
             }
         }
+        // The rest of those have ended, which a cache that is damaged later could not show.
+        let is_removed =
+            |it: &Task| it.order.as_ref().is_some_and(|it| !accounts.contains(&it.from.account()));
+        let mut ended = std::collections::BTreeSet::new();
+        for task in contents.tasks.iter().filter(|it| is_removed(it)) {
+            ended.extend(contents.cache.record(task.key)?.and_then(|it| it.id).map(|_| task.key));
+        }
+        contents.tasks.retain(|it| !ended.contains(&it.key));
         let orders = Log::write(&folder.join(ORDERS_FILE), head, &contents.tasks)?;
         Ok((Self { folder: folder.into(), orders, _lock }, contents))
     }

@@ -3,7 +3,7 @@
 use super::*;
 
 impl World {
-    fn withdrawal(&mut self, id: &str, amount: u64) -> &mut Invoice {
+    pub(super) fn withdrawal(&mut self, id: &str, amount: u64) -> &mut Invoice {
         self.invoice(id, amount);
         let invoice = self.invoices.all.get_mut(id).unwrap();
         invoice.orders.iter_mut().for_each(|it| it.output.to_main_ledger = true);
@@ -11,7 +11,7 @@ impl World {
     }
 
     /// The main ledger pays none of them.
-    fn fill_the_unpaid_list(&mut self) -> Verdict {
+    pub(super) fn fill_the_unpaid_list(&mut self) -> Verdict {
         self.pays_out = false;
         for id in (0..70).map(|it| format!("filler-{it}")) {
             self.withdrawal(&id, 1);

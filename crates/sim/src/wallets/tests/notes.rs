@@ -181,3 +181,23 @@ fn a_status_that_was_told_stays_when_a_book_with_an_older_ending_is_joined() {
     };
     assert_needs("wallet-takes-back-an-ending", Promise::W2, story, has_ended(Unpaid::Cancelled));
 }
+
+#[test]
+fn a_command_can_disown_a_services_memo_that_a_thief_wrote_after_the_sweep() -> Verdict {
+    let mut world = World::scripted(0, false)?;
+    let former = world.move_side_to(2)?;
+    world.fund_now(former, 7)?;
+    let memo = Some(Memo::Sweep { wallet: [9; 8], is_service: true });
+    let forged = world.spend_all(former, &Default::default(), Vec::new(), memo)?.unwrap().id();
+    world.upgrade()?;
+    world.invoice("rent", 5);
+    let run = |world: &mut World| {
+        world.start(0, Role::Command, vec![world.signers[SIDE].clone()]);
+        world.wait(2)?;
+        world.pay(0, "rent", SIDE)
+    };
+    assert_eq!(run(&mut world)?, Err(Refusal::Barred(Bar::Served(former, Some(forged)))));
+    world.disowned.push(forged);
+    assert!(is_saved(&run(&mut world)?));
+    Ok(())
+}

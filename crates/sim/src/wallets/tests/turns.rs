@@ -1,0 +1,101 @@
+//! Nothing waits for ever behind what keeps coming.
+
+use headwater_format::{EntryId, Offer, Offered};
+
+use super::*;
+
+#[test]
+fn a_busy_wallet_leaves_another_a_turn() {
+    let is_paid = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        world.wallets[1].lag_us = 30_000;
+        world.invoice("rent", 5);
+        for count in 0..12_000 {
+            // These have no invoices, whose checks would take too long.
+            let (from, id) = (world.address(MAIN), format!("load-{count}"));
+            let order = Action::Pay(Order::new(from, Output::new(1, from)));
+            assert!(world.engine(0).request(Request::new(id, order)).unwrap().is_ok());
+            world.tell(0, Event::Answers(Vec::new()))?;
+            world.run_us(1000)?;
+            if count == 500 {
+                assert!(is_pending(&world.send(1, "rent", SIDE)?));
+            }
+        }
+        Verdict::Ok(world.invoices.all["rent"].paid.is_some())
+    };
+    assert!((0..3).all(|seed| is_paid(seed).unwrap()));
+    assert_eq!(with_mutant("wallet-keeps-its-turn", || is_paid(0).unwrap()), Some(false));
+}
+
+#[test]
+fn a_list_gets_its_place_before_withdrawals_that_came_later() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.fill_the_unpaid_list()?;
+        for id in ["bulk-0", "bulk-1"] {
+            world.withdrawal(id, 1).is_bulk = true;
+            let _ = world.send(0, id, MAIN)?;
+        }
+        for id in (0..40).map(|it| format!("plain-{it}")) {
+            world.withdrawal(&id, 1);
+            let _ = world.send(0, &id, SIDE)?;
+            world.head.pay_out_below(world.head.paid_out + 1);
+            world.wait(1)?;
+        }
+        let reply = world.look(0, "bulk-1")?;
+        require!(W3, !is_pending(&reply), "later withdrawals have taken every place");
+        Ok(reply)
+    };
+    assert_needs("wallet-lets-lists-go-last", Promise::W3, story, is_saved);
+}
+
+#[test]
+fn the_record_of_an_account_that_waits_for_a_key_is_read_out_of_turn() {
+    let has_seen_it = || {
+        let mut world = World::scripted(0, true)?;
+        world.signers = (0..40).map(account).collect();
+        world.serve(0)?;
+        world.replace_key(SIDE)?;
+        world.wallets[0].engine.as_mut().unwrap().set_key(account(SIDE).address, account(SIDE).key);
+        let rekeys =
+            |world: &mut World| world.engine(0).record(account(SIDE).address).unwrap().rekeys;
+        world.await_that("it never sees the first change", |world| Ok(rekeys(world) == 1))?;
+        world.rekey(SIDE, None)?;
+        world.wait(2).map(|()| rekeys(&mut world) == 2)
+    };
+    assert!(has_seen_it().unwrap());
+    assert_eq!(with_mutant("wallet-lets-a-new-key-wait", || has_seen_it().unwrap()), Some(false));
+}
+
+#[test]
+fn an_offer_that_is_gone_makes_only_its_own_addresss_orders_ask_first() {
+    let asks_first = |sub| {
+        let mut world = World::scripted(0, true).unwrap();
+        world.serve(0).unwrap();
+        let capture = |world: &mut World, id: &str, sub| {
+            let offer = Offer {
+                taker: world.address(MAIN).sub_account(sub),
+                price: None,
+                until: Some(999),
+            };
+            let (entry, maker, asset) = (EntryId([1; 32]), outsider("trader"), <_>::default());
+            let order = Order::ending(
+                Offered { entry, maker, asset, amount: 5, offer },
+                Kind::Capture,
+                None,
+                id.into(),
+            );
+            let mut invoice = Invoice::default();
+            invoice.orders.extend(order);
+            world.invoices.open(id.into(), invoice);
+            world.send(0, id, 0).unwrap().unwrap().state
+        };
+        capture(&mut world, "gone", 1);
+        world.wait(2).unwrap();
+        capture(&mut world, "next", sub) == State::Pending(Delay::Offer)
+    };
+    assert_eq!([asks_first(1), asks_first(2)], [true, false]);
+    assert_eq!(with_mutant("wallet-doubts-all-offers", || asks_first(2)), Some(true));
+}
