@@ -584,6 +584,7 @@ components:
       required: [payments]
       properties:
         whole: { type: boolean, default: false, description: "Take no id unless the accounts cover all the new orders. A refusal is then one error, such as `insufficient_funds`." }
+        rest: { type: string, enum: [open, failed], description: "For a partner, with `whole`: this is what is left of a batch that it had taken. Every id is taken. All fail if it is not covered, or with `failed`." }
         payments: { type: array, maxItems: 10000, items: { oneOf: [{ $ref: "#/components/schemas/Order" }, { $ref: "#/components/schemas/Decision" }] } }
     BatchReport:
       type: object
@@ -735,6 +736,7 @@ components:
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
         cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }
         failed: { $ref: "#/components/schemas/Count" }
+        waiting: { $ref: "#/components/schemas/Count", description: "Those of the pending ids that wait for their `created_at`, or for room in the head. A standby does not take over for them." }
         conflicts: { $ref: "#/components/schemas/Count", description: Times that another holder of the wallet's keys took its entries or wrote into its book or paid an id that had ended. }
         merges: { $ref: "#/components/schemas/Count" }
         history_gone_until:

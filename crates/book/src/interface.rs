@@ -337,6 +337,8 @@ pub struct Summary {
     pub standing: Standing,
     pub book: Option<Address>,
     pub pending: usize,
+    /// Of those, the ones that wait for a time or for room in the head, as they would at any wallet.
+    pub waiting: usize,
     pub counts: Counts,
     pub gone_until_ms: Option<u64>,
     /// The book has been read through this snapshot.

@@ -36,6 +36,8 @@ impl Item for Task {
                 verdict,
                 valid_until,
                 is_funded,
+                // That release did not note which batch it was.
+                batch: bool::then_some(is_funded, 0),
                 is_bulk,
                 token: None,
             };
@@ -138,6 +140,7 @@ mod tests {
                 verdict,
                 valid_until,
                 is_funded,
+                batch: None,
                 is_bulk,
                 token: None,
             }

@@ -57,8 +57,10 @@ pub struct Task {
     /// What to link, unless it has been paid.
     pub verdict: Option<Unpaid>,
     pub valid_until: Option<u64>,
-    /// It came in a whole batch, so its money is kept for it.
+    /// Its money is kept for it.
     pub is_funded: bool,
+    /// The same for all that came in one whole batch.
+    pub batch: Option<u64>,
     /// See [`crate::Request::is_bulk`].
     pub is_bulk: bool,
     /// See [`crate::Request::token`].

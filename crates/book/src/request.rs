@@ -46,6 +46,16 @@ impl Request {
     }
 }
 
+/// What is left of a whole batch that another wallet has taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rest {
+    /// All of it is paid if it is still covered, and else all of it fails.
+    Open,
+    /// One of the batch's orders has had too little.
+    Failed,
+}
+
 /// A request with its id's hash, which any thread can work out.
 pub struct Keyed(pub(crate) IdHash, pub(crate) Request);
 

@@ -217,10 +217,15 @@ impl Grant {
         self.idle_frames.clone()
     }
 
+    /// Takes all of them from the token's allowance, or none.
+    pub fn allow_all_transfers(&self, count: usize) -> bool {
+        let all = u32::try_from(count).map(NonZeroU32::new);
+        all.is_ok_and(|all| all.is_none_or(|it| matches!(self.transfers.check_n(it), Ok(Ok(())))))
+    }
+
     /// Takes from the token's allowance, and returns how many of `count` transfers may go on.
     pub fn allow_transfers(&self, count: usize) -> usize {
-        let all = u32::try_from(count).ok().and_then(NonZeroU32::new);
-        if all.is_some_and(|all| matches!(self.transfers.check_n(all), Ok(Ok(())))) {
+        if self.allow_all_transfers(count) {
             return count;
         }
         (0..count).take_while(|_| self.transfers.check().is_ok()).count()

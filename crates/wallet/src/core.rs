@@ -43,7 +43,7 @@ pub type Keeper = Box<dyn FnMut(Option<&[Task]>, &Effects) -> Result<bool> + Sen
 enum Message {
     Events(Vec<Event>),
     Requests(Vec<Keyed>, oneshot::Sender<Vec<Ticket>>),
-    Whole(Vec<Request>, oneshot::Sender<Result<(), Refusal>>),
+    Whole(Vec<Request>, Option<Rest>, oneshot::Sender<Result<(), Refusal>>),
     Inspect(Box<dyn FnOnce(&mut Wallet) -> Word + Send>),
     Read(oneshot::Sender<()>),
     Tick,
@@ -80,9 +80,13 @@ impl Handle {
     }
 
     /// Takes all of the ids, or none.
-    pub async fn request_whole(&self, requests: Vec<Request>) -> Option<Result<(), Refusal>> {
+    pub async fn request_whole(
+        &self,
+        requests: Vec<Request>,
+        rest: Option<Rest>,
+    ) -> Option<Result<(), Refusal>> {
         let (reply, replied) = oneshot::channel();
-        self.messages.send(Message::Whole(requests, reply)).await.ok()?;
+        self.messages.send(Message::Whole(requests, rest, reply)).await.ok()?;
         replied.await.ok()
     }
 
@@ -225,10 +229,10 @@ impl Running {
                         }
                         replies.push((caller, each));
                     }
-                    Message::Whole(requests, caller) => {
+                    Message::Whole(requests, rest, caller) => {
                         self.tickets += 1;
                         self.batches.insert(self.tickets, caller);
-                        self.wallet.request_whole(self.tickets, requests);
+                        self.wallet.request_whole(self.tickets, requests, rest);
                     }
                     Message::Inspect(look) => looks.push(look),
                     Message::Read(caller) => {

@@ -1,6 +1,7 @@
 //! Two wallets that stand by for each other. A wrong guess about whether the partner is paying
 //! costs only time.
 
+mod hand_over;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,23 +10,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{Event, IdHash, Place, SeriesId, Standing, Task, Unpaid};
-use headwater_client::api::{ApiError, Condition, MAX_LIMIT};
+use headwater_book::{Event, IdHash, Place, Standing};
+use headwater_client::api::{Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
 use reqwest::Method;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{error, info, warn};
 
+use crate::RemoteWallet;
 use crate::core::Wallet;
 use crate::incoming::Part;
 use crate::state::ServiceState;
 use crate::sub_accounts::Change;
-use crate::{RemoteWallet, Time};
+use hand_over::HandOver;
 use turn::{PATIENCE, Partner, Turn};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -45,6 +46,8 @@ struct Status {
     /// None if it has no member.
     condition: Option<Condition>,
     pending: usize,
+    #[serde(default)]
+    waiting: usize,
     saved: u64,
     cancelled: u64,
     failed: u64,
@@ -75,7 +78,8 @@ impl Status {
     fn require_paying(&self, own: Condition, idle: &mut Idle) -> Result<()> {
         ensure!(self.has_turn(), "it is {}", self.role);
         let condition = self.condition.context("it has no member")?;
-        let has_work = own == Condition::Saving && (self.pending > 0 || self.role != "paying");
+        let has_work =
+            own == Condition::Saving && (self.pending > self.waiting || self.role != "paying");
         let ended = self.saved + self.cancelled + self.failed;
         let since = idle.0.filter(|it| it.0 == ended).map_or(Instant::now(), |it| it.1);
         idle.0 = has_work.then_some((ended, since));
@@ -106,7 +110,7 @@ pub async fn run(service: &Arc<ServiceState>) {
 async fn take_turns(service: &ServiceState) -> Option<()> {
     let (mut turn, mut idle, mut complaint) = (Turn::new(), Idle::default(), String::new());
     let (mut has_turn, mut partners_term, mut partners_book) = (false, 0, None);
-    let mut had_other_book = false;
+    let (mut had_other_book, mut hand_over) = (false, HandOver::default());
     loop {
         sleep(INTERVAL).await;
         let partner = service.partner()?;
@@ -147,8 +151,8 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
                 }
                 turn.put_off();
             }
-            Ok(_) => {
-                let handed = hand_over(service, &partner).await;
+            Ok(status) => {
+                let handed = hand_over.go_on(service, &partner, status.instance).await;
                 let why = handed.err().map(|error| format!("{error:#}"));
                 if let Some(why) = why.filter(|why| *why != complaint) {
                     warn!(why, "the partner does not take a pending order");
@@ -244,40 +248,6 @@ async fn learn_ids(service: &ServiceState) -> Option<()> {
     }
 }
 
-/// Sends on what this wallet took before it stood by. Each stays here until the book shows its end.
-async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()> {
-    let pending =
-        service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
-    let mut outcome = Ok(());
-    for task @ Task { id, order, created_at_ms, verdict, .. } in &pending {
-        if SeriesId::read(id).is_some() || id.starts_with(crate::lapses::ID_PREFIX) {
-            continue;
-        }
-        let created_at = created_at_ms.map(Time);
-        let is_barred =
-            matches!(verdict, Some(Unpaid::Cancelled | Unpaid::Stopped | Unpaid::Settled));
-        let request = match order.as_ref().filter(|_| !is_barred) {
-            Some(order) => {
-                let (path, body) = service.resend(task, order);
-                partner.request(Method::POST, path).json(&body)
-            }
-            None => {
-                let request = partner.request(Method::POST, &format!("/v1/payments/{id}/cancel"));
-                request.query(&[("created_at", created_at)])
-            }
-        };
-        let sent = partner
-            .send::<IgnoredAny>(request.query(&[("wait_ms", 0)]).timeout(STATUS_TIMEOUT))
-            .await;
-        let is_silent = sent.as_ref().is_err_and(|error| !error.is::<ApiError>());
-        outcome = outcome.and(sent.map(drop).context(id.clone()));
-        if is_silent {
-            break;
-        }
-    }
-    outcome
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -292,6 +262,7 @@ mod tests {
             book: None,
             condition: Some(Condition::Saving),
             pending: 1,
+            waiting: 0,
             saved: 0,
             cancelled: 0,
             failed: 0,
@@ -310,5 +281,11 @@ mod tests {
             sleep(LONGEST_IDLE_TURN).await;
         }
         assert_eq!(verdicts, [true, true, false, true]);
+
+        status.waiting = status.pending;
+        for _ in 0..3 {
+            assert!(status.require_paying(Condition::Saving, &mut idle).is_ok());
+            sleep(LONGEST_IDLE_TURN).await;
+        }
     }
 }

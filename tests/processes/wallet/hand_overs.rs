@@ -88,3 +88,26 @@ async fn a_standby_takes_over_from_a_partner_whose_member_is_not_saving() {
     node.tell(Lie::IsCutOff);
     assert_eq!(second.pay("wage", 5).await["status"], "saved");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_batch_passes_to_the_partner_as_one_and_fails_as_one() {
+    let (firm, (url, target)) = (Firm::prepare(1000).await, fixed_url().await);
+    let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, &url));
+    config["members"].as_array_mut().unwrap().pop();
+    config["members"][0]["url"] = json!(node.url);
+    let first = firm.serve("first", &config, init).await;
+    first.status_when(|it| it["role"] == "paying").await;
+    node.tell(Lie::DropsTransfers);
+    let batch =
+        json!({ "whole": true, "payments": [first.order("bonus", 500), first.order("wage", 500)] });
+    first
+        .until(Method::POST, "/v1/batches?wait_ms=0", &batch, |it| it["payments"].is_array())
+        .await;
+    first.process.stop().await.unwrap();
+    let second = firm.serve("second", &firm.config, init).await;
+    assert_eq!(second.pay("rent", 450).await["status"], "saved");
+    target.send_replace(second.url.lock().unwrap().clone());
+    first.crash().await;
+    assert_eq!(ending(&second).await["code"], "insufficient_funds");
+    assert_eq!(second.pay("bonus", 500).await["code"], "insufficient_funds");
+}

@@ -26,6 +26,7 @@ mod names;
 mod next_heads;
 mod paging;
 mod partners;
+mod rates;
 mod records;
 mod rust_client;
 mod scopes;

@@ -174,6 +174,7 @@ impl Task {
             verdict: Some(why),
             valid_until,
             is_funded,
+            batch: None,
             is_bulk,
             token: None,
         }

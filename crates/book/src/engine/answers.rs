@@ -280,6 +280,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn drop_flights(&mut self) {
         (self.setbacks.must_resend, self.setbacks.is_outdated) = (false, false);
+        self.wholes.doubt_all();
         for Flight { id, pocket, purpose, .. } in self.flights.drop_all() {
             if let Some((pocket, _)) = pocket {
                 self.forget_purse(pocket);
@@ -307,6 +308,15 @@ impl<R: Rows> Engine<R> {
             open.line = Line::Aside;
             open.task.is_funded |= keeps_money;
         });
+    }
+
+    pub(super) fn count_waiting(&self) -> usize {
+        let lines = &self.lines;
+        let lacks_room = self.setbacks.lacks_withdrawal_room || self.setbacks.lacks_entry_room;
+        lines.early.len()
+            + lines.withdrawals.len()
+            + lines.lists.len()
+            + if lacks_room { lines.aside.len() } else { 0 }
     }
 
     fn next_block(&self) -> (u64, u64) {

@@ -16,6 +16,7 @@ const PATIENCE_MS: u64 = 10_000;
 pub struct Batch {
     ticket: u64,
     requests: Vec<Request>,
+    rest: Option<Rest>,
     deadline_ms: u64,
     /// It goes by decisive listings of this number or later.
     first_listing: u64,
@@ -27,12 +28,14 @@ pub struct Batch {
 }
 
 impl<R: Rows> Engine<R> {
-    /// Its outcome comes in [`Effects::batches`], with `ticket`.
-    pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>) {
+    /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` is taken whatever the
+    /// addresses have, as its ids are pending already.
+    pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>, rest: Option<Rest>) {
         let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
         self.batches.push(Batch {
             ticket,
             requests,
+            rest,
             deadline_ms,
             first_listing,
             unlisted: Vec::new(),
@@ -84,12 +87,18 @@ impl<R: Rows> Engine<R> {
                     None => continue,
                 }
             }
-            if let Some(order) =
-                task.order.as_ref().filter(|_| task.verdict.is_none() && !self.has_ended())
+            if let Some(order) = task
+                .order
+                .as_ref()
+                .filter(|_| task.verdict.is_none() && batch.rest.is_none() && !self.has_ended())
             {
                 *needs.entry(order.pocket()).or_insert(0) += u128::from(order.cost());
             }
-            new.push(Task { is_funded: true, ..task });
+            let verdict =
+                task.verdict.or((batch.rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
+            let name = new.first().map_or(task.key, |first| first.key);
+            let batch = Some(u128::from_be_bytes(name.0) as u64);
+            new.push(Task { is_funded: true, batch, verdict, ..task });
         }
         if !new.is_empty() && self.standing() != Standing::Current {
             return Ok(Some(Err(self.refusal_to_wait())));

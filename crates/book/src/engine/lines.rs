@@ -239,6 +239,9 @@ impl<R: Rows> Engine<R> {
         for (sum, part) in sums.into_iter().zip([owed, promised, expiring]) {
             *sum = if is_in { *sum + part } else { *sum - part };
         }
+        if let Some(batch) = task.batch.filter(|_| promised > 0) {
+            self.wholes.count(batch, pocket, promised, is_in);
+        }
     }
 
     pub(super) fn give_turn(&mut self, pocket: Pocket) {
@@ -299,7 +302,11 @@ impl<R: Rows> Engine<R> {
     pub(super) fn on_entries(&mut self, pocket: Pocket, listing: Unproven<Listing>) {
         self.lines.asked -= 1;
         let connection = self.setbacks.connections;
-        self.purse(pocket).list(listing.for_the_head_to_check(), connection);
+        let purse = self.purse(pocket);
+        purse.list(listing.for_the_head_to_check(), connection);
+        if purse.worth() < purse.promised {
+            self.wholes.doubt_all();
+        }
         self.want_listing(pocket, 0);
         self.give_turn(pocket);
     }

@@ -74,6 +74,10 @@ impl<R: Rows> Engine<R> {
         let has = u64::try_from(self.purse(pocket).worth()).unwrap_or(u64::MAX);
         let (mut keys, mut outputs, mut sum, mut valid_until) = (Vec::new(), Vec::new(), 0, None);
         for key in waiting {
+            if self.is_batch_covered(key, pocket) != Some(true) {
+                self.enqueue(key);
+                continue;
+            }
             let task = &self.open[&key].task;
             assert_rule(
                 self.doubt(task.created_at_ms).is_none(),

@@ -26,6 +26,7 @@ mod suspicions;
 mod tasks;
 mod tokens;
 mod turns;
+mod wholes;
 
 use std::collections::HashSet;
 use std::io;
@@ -93,6 +94,7 @@ pub struct Engine<R> {
     offers: offers::Checks,
     tokens: tokens::Tokens,
     batches: Vec<batches::Batch>,
+    wholes: wholes::Wholes,
     clock: signing::HeadClock,
     flights: Flights,
     setbacks: answers::Setbacks,
@@ -131,6 +133,7 @@ impl<R: Rows> Engine<R> {
             offers: Default::default(),
             tokens: Default::default(),
             batches: Vec::new(),
+            wholes: Default::default(),
             clock: Default::default(),
             flights: Flights::default(),
             setbacks: Default::default(),
@@ -188,6 +191,7 @@ impl<R: Rows> Engine<R> {
         self.blame_listing();
         self.prepare()?;
         self.follow_tokens()?;
+        self.review_wholes();
         self.sign_all();
         self.decide_batches()?;
         self.ask_records();
@@ -256,6 +260,7 @@ impl<R: Rows> Engine<R> {
             standing: self.standing(),
             book: self.memory.book,
             pending: self.open.len(),
+            waiting: self.count_waiting(),
             counts: self.counts,
             gone_until_ms: self.gone_until_ms(),
             read_through: self.read_through(),

@@ -114,6 +114,15 @@ impl<R: Rows> Engine<R> {
             .copied()
             .collect::<Vec<_>>()
         {
+            match self.is_batch_covered(key, pocket) {
+                None if pieces.is_empty() => return,
+                None => break,
+                Some(false) => {
+                    self.link_unpaid(key, Unpaid::TooLittle);
+                    continue;
+                }
+                Some(true) => {}
+            }
             let (open, purse) = (&self.open[&key], &self.lines.purses[&pocket]);
             let order = open.task.order.as_ref().expect("only orders queue");
             let (amount, is_withdrawal) = (order.cost(), order.output.to_main_ledger);
@@ -136,7 +145,9 @@ impl<R: Rows> Engine<R> {
                     return self.want_listing(pocket, open.first_listing.max(purse.fresh + 1));
                 }
                 // Money that is about to be freed is worth waiting for.
-                let soon = purse.worth().saturating_sub(kept.saturating_sub(purse.expiring));
+                let (worth, expiring) = (purse.worth(), purse.expiring);
+                let Some(in_vain) = self.kept_in_vain(pocket) else { return };
+                let soon = worth.saturating_sub(kept.saturating_sub(expiring + in_vain));
                 match soon >= u128::from(amount) && !mutant("wallet-keeps-expired-money") {
                     true => self.set_aside(key, false),
                     false => self.fail(key, has),

@@ -139,6 +139,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn resume(&mut self, task: Task) -> io::Result<()> {
         match self.cache.record(task.key)? {
             Some(record) if self.can_judge(task.key, &record, task.created_at_ms)? => {
+                self.wholes.note_ending(&task, &record);
                 _ = self.tell(task.key, &task.id, record, task.claim())?
             }
             // Its caller was told to try again, so it would now replace something newer.
@@ -158,6 +159,7 @@ impl<R: Rows> Engine<R> {
             verdict: (request.action == Action::Cancel).then_some(Unpaid::Cancelled),
             valid_until: request.valid_until.into_iter().chain(lapse).min(),
             is_funded: false,
+            batch: None,
             is_bulk: request.is_bulk,
             token: request.token,
         })
@@ -249,8 +251,12 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn cancel(&mut self, key: IdHash) {
+        self.give_verdict(key, Unpaid::Cancelled)
+    }
+
+    pub(super) fn give_verdict(&mut self, key: IdHash, why: Unpaid) {
         if self.open[&key].task.verdict.is_none() {
-            self.amend(key, |open| open.task.verdict = Some(Unpaid::Cancelled));
+            self.amend(key, |open| open.task.verdict = Some(why));
             self.effects.tasks.push(self.open[&key].task.clone());
             match self.open[&key].line {
                 Line::Signed | Line::SignedUnpaid => self.setbacks.is_outdated = true,
@@ -306,6 +312,7 @@ impl<R: Rows> Engine<R> {
             self.memory.payouts.follow(&record);
             return self.cache.set(key, &record);
         };
+        self.wholes.note_ending(&task, &record);
         // The book has no order for such an id, and a resend must still match the one taken here.
         if !record.is_paid() && record.order.is_none() {
             record.order = task.order.clone();

@@ -152,6 +152,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
         verdict,
         valid_until: None,
         is_funded: false,
+        batch: None,
         is_bulk: false,
         token: None,
     };

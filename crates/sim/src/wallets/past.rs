@@ -255,6 +255,7 @@ impl World {
                         verdict,
                         valid_until,
                         is_funded,
+                        batch: None,
                         is_bulk,
                         token: None,
                     };

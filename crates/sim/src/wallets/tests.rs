@@ -14,6 +14,7 @@ mod reuses;
 mod stops;
 mod thieves;
 mod turns;
+mod wholes;
 
 use headwater_book::old::{Import, Memo};
 use headwater_book::*;

@@ -378,13 +378,23 @@ impl World {
     }
 
     pub fn request_whole(&mut self, wallet: usize, requests: Vec<Request>) -> Verdict {
+        self.hand_over(wallet, requests, None)
+    }
+
+    /// With no `rest`, the batch is a caller's.
+    pub fn hand_over(
+        &mut self,
+        wallet: usize,
+        requests: Vec<Request>,
+        rest: Option<Rest>,
+    ) -> Verdict {
         if self.is_frozen(wallet) || self.wallets[wallet].engine.is_none() {
             return Ok(());
         }
         requests.iter().for_each(|request| self.note_request(wallet, request));
         let ticket = self.dice.any();
         self.wallets[wallet].batches.insert(ticket, requests.clone());
-        self.engine(wallet).request_whole(ticket, requests);
+        self.engine(wallet).request_whole(ticket, requests, rest);
         self.work(wallet, |_| Ok(())).map_or(Ok(()), |((), effects)| self.release(wallet, effects))
     }
 

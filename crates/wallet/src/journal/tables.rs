@@ -97,6 +97,7 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
         verdict,
         valid_until: None,
         is_funded: false,
+        batch: None,
         is_bulk: false,
         token: None,
     }

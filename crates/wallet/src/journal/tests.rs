@@ -20,6 +20,7 @@ pub fn task(id: &str) -> Task {
         verdict: None,
         valid_until: None,
         is_funded: false,
+        batch: None,
         is_bulk: false,
         token: None,
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
-use headwater_book::{Action, Kind, Order, Refusal, Reply, Request};
+use headwater_book::{Action, Kind, Order, Refusal, Reply, Request, Rest};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
@@ -48,6 +48,7 @@ struct BatchBody {
     payments: Vec<OrderBody>,
     #[serde(default)]
     whole: bool,
+    rest: Option<Rest>,
 }
 
 /// It stops at the first that is too many, as an order takes far more memory than its text.
@@ -149,7 +150,8 @@ async fn batch(
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let connection = Connection::of(request.extensions()).clone();
-    let BatchBody { mut payments, whole } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
+    let BatchBody { mut payments, whole, rest } =
+        Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
     let _room = service.room_for(&connection, payments.len())?;
     service.prepare(&grant, &mut payments).await?;
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
@@ -162,14 +164,17 @@ async fn batch(
         let request = service.order(&grant, body, kind);
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
-    let is_admitted = service.admit(&grant, &requests).await?;
+    if rest.is_some() && !whole {
+        return Err(Problem::new(ErrorCode::BadRequest, "only a `whole` batch has a `rest`"));
+    }
+    let is_admitted = service.admit(&grant, &requests, whole).await?;
     if whole {
         if is_admitted.contains(&false) {
             let message = "a whole batch takes all of its new ids at once, so it must fit into one \
                            second of this token's `transfers_per_s`: send it again later, or raise that";
             return Err(Problem::new(ErrorCode::RateLimited, message));
         }
-        service.take_whole(&grant, &requests, Instant::now() + wait).await?;
+        service.take_whole(&grant, (&requests, rest), Instant::now() + wait).await?;
     }
     let admitted = requests.iter().zip(&is_admitted).filter(|it| *it.1).map(|it| it.0.clone());
     let admitted: Vec<_> = admitted.collect();
@@ -211,26 +216,26 @@ impl IdQuery {
 impl ServiceState {
     /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
     /// sent again would never get past its first ones.
-    async fn admit(&self, grant: &Grant, orders: &[Request]) -> Result<Vec<bool>> {
-        let mut allowed = grant.allow_transfers(orders.len());
-        if allowed == orders.len() {
-            return Ok(vec![true; allowed]);
-        }
+    async fn admit(&self, grant: &Grant, orders: &[Request], is_whole: bool) -> Result<Vec<bool>> {
         let orders = orders.to_vec();
-        let admit = move |wallet: &mut Wallet| {
-            let admits = |order: &Request| {
-                let is_new = wallet.is_new(order)?;
-                let has_room = allowed > 0;
-                allowed -= usize::from(is_new && has_room);
-                Ok(!is_new || has_room)
-            };
-            orders.iter().map(admits).collect::<std::io::Result<_>>()
+        let look = move |wallet: &mut Wallet| orders.iter().map(|it| wallet.is_new(it)).collect();
+        let are_new: std::io::Result<Vec<_>> = self.inspect(look).await?;
+        let are_new = are_new.map_err(unreadable)?;
+        let count = are_new.iter().filter(|it| **it).count();
+        let mut places = match is_whole {
+            true => 0..count * usize::from(grant.allow_all_transfers(count)),
+            false => 0..grant.allow_transfers(count),
         };
-        self.inspect(admit).await?.map_err(unreadable)
+        Ok(are_new.into_iter().map(|is_new| !is_new || places.next().is_some()).collect())
     }
 
     /// Fails unless the wallet now has every id, and then it has taken none.
-    async fn take_whole(&self, grant: &Grant, orders: &[Request], deadline: Instant) -> Result<()> {
+    async fn take_whole(
+        &self,
+        grant: &Grant,
+        (orders, rest): (&[Request], Option<Rest>),
+        deadline: Instant,
+    ) -> Result<()> {
         let (creatable, others): (Vec<_>, Vec<_>) =
             orders.iter().cloned().partition(|it| self.may_create(grant, it));
         for (order, reply) in others.iter().zip(self.settle(grant, &others, Instant::now()).await?)
@@ -239,7 +244,7 @@ impl ServiceState {
         }
         let deadline = deadline.max(Instant::now() + WHOLE_PATIENCE);
         let refusal = loop {
-            match timeout_at(deadline, self.core.request_whole(creatable.clone())).await {
+            match timeout_at(deadline, self.core.request_whole(creatable.clone(), rest)).await {
                 Ok(None) => return Err(stopping()),
                 Ok(Some(Ok(()))) => return Ok(()),
                 Ok(Some(Err(Refusal::CatchingUp))) if Instant::now() < deadline => {
@@ -285,7 +290,7 @@ impl ServiceState {
         request: Request,
         wait_ms: Option<u64>,
     ) -> Result<Json<PaymentJson>> {
-        if !self.admit(grant, std::slice::from_ref(&request)).await?[0] {
+        if !self.admit(grant, std::slice::from_ref(&request), false).await?[0] {
             return Err(Problem::rate_limited("transfers_per_s"));
         }
         self.answer(grant, request, wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await

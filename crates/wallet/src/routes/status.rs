@@ -42,6 +42,7 @@ pub struct Status {
     pub member: Option<String>,
     pub condition: Option<Condition>,
     pub pending: usize,
+    pub waiting: usize,
     pub saved: u64,
     pub cancelled: u64,
     pub failed: u64,
@@ -166,7 +167,7 @@ impl ServiceState {
             (it.summary(), it.unread_adoptions(), Vec::from_iter(addresses.into_iter().map(of)))
         };
         let (
-            Summary { standing, book, pending, counts, gone_until_ms, .. },
+            Summary { standing, book, pending, waiting, counts, gone_until_ms, .. },
             unread_adoptions,
             accounts,
         ) = self.inspect(look).await?;
@@ -216,6 +217,7 @@ impl ServiceState {
             member: link.member.map(|index| members.client(index).url()),
             condition: link.condition,
             pending,
+            waiting,
             saved,
             cancelled,
             failed,

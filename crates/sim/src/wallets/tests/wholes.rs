@@ -1,0 +1,88 @@
+//! A whole batch is paid in full or not at all, whoever else spends.
+
+use super::*;
+
+const WAGES: [&str; 2] = ["wage-0", "wage-1"];
+
+/// The first wallet takes all that the account has for the wages, and dies. The second then pays the rent.
+fn robbed(seed: u64, last_wait_ms: u64) -> Verdict<World> {
+    let mut world = World::scripted(seed, true)?;
+    (0..2).try_for_each(|wallet| world.serve(wallet))?;
+    for (id, wait_ms) in WAGES.into_iter().zip([3000, last_wait_ms]) {
+        world.invoice(id, 500);
+        world.invoices.all.get_mut(id).unwrap().created_at_ms = Some(world.wall_ms() + wait_ms);
+    }
+    world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+    world.wait(1)?;
+    world.wallets[0].engine = None;
+    world.invoice("rent", 450);
+    assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+    Ok(world)
+}
+
+fn last_wage(world: &mut World, wallet: usize) -> Verdict<Reply> {
+    world.wait(30)?;
+    require!(W2, WAGES.iter().all(|id| world.invoices.all[*id].paid.is_none()), "it is half paid");
+    world.look(wallet, WAGES[1])
+}
+
+#[test]
+fn all_of_a_batch_fails_whose_money_has_gone_at_its_wallet_or_at_the_partner() {
+    for wallet in 0..2 {
+        let story = |seed| {
+            let mut world = robbed(seed, 3000)?;
+            let rest = WAGES.map(|id| world.order_for(1, id, MAIN)).into();
+            match wallet {
+                0 => world.serve(0)?,
+                _ => world.hand_over(1, rest, Some(Rest::Open))?,
+            }
+            last_wage(&mut world, wallet)
+        };
+        assert_needs(
+            "wallet-pays-part-of-a-batch",
+            Promise::W2,
+            story,
+            has_ended(Unpaid::TooLittle),
+        );
+    }
+}
+
+#[test]
+fn money_that_comes_after_one_of_its_orders_has_failed_pays_none_of_the_rest() {
+    let story = |seed| {
+        let mut world = robbed(seed, 20_000)?;
+        world.serve(0)?;
+        assert!(has_ended(Unpaid::TooLittle)(&world.look(0, WAGES[0])?));
+        world.fund_now(world.address(MAIN), 5000)?;
+        world.serve(0)?;
+        last_wage(&mut world, 0)
+    };
+    assert_needs("wallet-fails-part-of-a-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_batch_that_another_wallet_is_paying_is_not_called_uncovered() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        let ids = Vec::from_iter((0..50).map(|it| format!("wage-{it}")));
+        for id in &ids {
+            world.invoice(id, 20);
+            world.invoices.all.get_mut(id).unwrap().created_at_ms = None;
+        }
+        for (count, id) in ids.iter().enumerate() {
+            let _ = world.send(0, id, MAIN)?;
+            world.run_us(300)?;
+            if count == 5 {
+                world.request_whole(
+                    1,
+                    ids.iter().map(|id| world.order_for(1, id, MAIN)).collect(),
+                )?;
+            }
+        }
+        world.wait(5)?;
+        require!(W2, world.paths.count("wallet: a whole batch is not covered") == 0, "it is paid");
+        world.look(1, &ids[49])
+    };
+    assert_needs("wallet-refuses-by-an-old-read", Promise::W2, story, is_saved);
+}

@@ -1,0 +1,140 @@
+//! Sending on what this wallet took before it stood by. Each order stays here until the book shows
+//! its end.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use headwater_book::{IdHash, Order, Rest, SeriesId, Task, Unpaid};
+use headwater_client::api::ApiError;
+use reqwest::{Method, RequestBuilder};
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::STATUS_TIMEOUT;
+use crate::state::ServiceState;
+use crate::{RemoteWallet, Time};
+
+/// After so many, it looks again at whether the partner is paying.
+const REQUESTS_AT_ONCE: usize = 1000;
+const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_BATCH: usize = 10_000;
+
+/// With one run of the partner.
+#[derive(Default)]
+pub struct HandOver {
+    instance: String,
+    /// What it has taken, each with the verdict that it had then.
+    taken: HashMap<IdHash, Option<Unpaid>>,
+    /// These are tried again once all others have been.
+    refused: HashSet<IdHash>,
+}
+
+impl HandOver {
+    pub async fn go_on(
+        &mut self,
+        service: &ServiceState,
+        partner: &RemoteWallet,
+        instance: String,
+    ) -> Result<()> {
+        if self.instance != instance {
+            *self = Self { instance, ..Self::default() };
+        }
+        let pending = service.core.inspect(|wallet| wallet.open_tasks(usize::MAX)).await;
+        let (parcels, mut outcome) = (self.parcels(pending.context("stopping")?), Ok(()));
+        for tasks in parcels.into_iter().take(REQUESTS_AT_ONCE) {
+            let request = request(service, partner, &tasks).query(&[("wait_ms", 0)]);
+            match partner.send::<IgnoredAny>(request).await {
+                Ok(_) => self.taken.extend(tasks.iter().map(|it| (it.key, it.verdict))),
+                Err(error) if error.is::<ApiError>() => {
+                    self.refused.extend(tasks.iter().map(|it| it.key));
+                    outcome = outcome.and(Err(error.context(tasks[0].id.clone())));
+                }
+                Err(error) => return Err(error.context(tasks[0].id.clone())),
+            }
+        }
+        outcome
+    }
+
+    /// What goes in each request. Batches go first, so that no other order takes their money.
+    fn parcels(&mut self, mut pending: Vec<Task>) -> Vec<Vec<Task>> {
+        let keys: HashSet<_> = pending.iter().map(|it| it.key).collect();
+        self.taken.retain(|key, _| keys.contains(key));
+        let is_callers =
+            |id: &str| SeriesId::read(id).is_none() && !id.starts_with(crate::lapses::ID_PREFIX);
+        pending.retain(|it| is_callers(&it.id) && self.taken.get(&it.key) != Some(&it.verdict));
+        if pending.iter().all(|it| self.refused.contains(&it.key)) {
+            self.refused.clear();
+        }
+        let (mut batches, mut singles) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for task in pending.into_iter().filter(|it| !self.refused.contains(&it.key)) {
+            match order_of(&task).and(task.batch) {
+                Some(batch) => batches.entry(batch).or_default().push(task),
+                None => singles.push(vec![task]),
+            }
+        }
+        // Only a journal of 0.8.0 has a larger one, as all of its batches count as one.
+        batches.values().flat_map(|it| it.chunks(MAX_BATCH)).map(Vec::from).chain(singles).collect()
+    }
+}
+
+/// None if the partner is to cancel its id.
+fn order_of(task: &Task) -> Option<&Order> {
+    let is_barred =
+        matches!(task.verdict, Some(Unpaid::Cancelled | Unpaid::Stopped | Unpaid::Settled));
+    task.order.as_ref().filter(|_| !is_barred)
+}
+
+fn request(service: &ServiceState, partner: &RemoteWallet, tasks: &[Task]) -> RequestBuilder {
+    let first = &tasks[0];
+    match order_of(first) {
+        Some(_) if first.batch.is_some() => {
+            let row = |task| {
+                let order = order_of(task)?;
+                let mut row = json!(service.resend(task, order).1);
+                row["kind"] = json!(order.kind());
+                Some(row)
+            };
+            let has_failed = tasks.iter().any(|it| it.verdict == Some(Unpaid::TooLittle));
+            let rest = if has_failed { Rest::Failed } else { Rest::Open };
+            let payments = Vec::from_iter(tasks.iter().filter_map(row));
+            let body = json!({ "whole": true, "rest": rest, "payments": payments });
+            partner.request(Method::POST, "/v1/batches").json(&body).timeout(BATCH_TIMEOUT)
+        }
+        Some(order) => {
+            let (path, body) = service.resend(first, order);
+            partner.request(Method::POST, path).json(&body).timeout(STATUS_TIMEOUT)
+        }
+        None => {
+            let request =
+                partner.request(Method::POST, &format!("/v1/payments/{}/cancel", first.id));
+            request.query(&[("created_at", first.created_at_ms.map(Time))]).timeout(STATUS_TIMEOUT)
+        }
+    }
+}
+
+#[test]
+fn it_goes_on_past_what_was_taken_or_refused_and_keeps_a_batch_together() {
+    use headwater_format::{Address, Output, SecretKey};
+    let address = Address::owner_only(SecretKey::generate().public());
+    let order = Some(Order::new(address, Output::new(1, address)));
+    let task =
+        |(id, batch)| Task { order: order.clone(), batch, ..crate::journal::tests::task(id) };
+    let mut pending =
+        [("a", None), ("b", None), ("c", Some(1)), ("d", None), ("e", Some(1))].map(task);
+    let next = |it: &mut HandOver, pending: &[Task]| {
+        Vec::from_iter(
+            it.parcels(pending.into())
+                .iter()
+                .map(|it| String::from_iter(it.iter().map(|it| &*it.id))),
+        )
+    };
+    let mut hand_over = HandOver::default();
+    hand_over.taken.insert(pending[0].key, None);
+    hand_over.refused.insert(pending[1].key);
+    assert_eq!(next(&mut hand_over, &pending), ["ce", "d"]);
+    hand_over.taken.extend(pending[2..].iter().map(|it| (it.key, None)));
+    assert_eq!(next(&mut hand_over, &pending), ["b"]);
+    pending[2].verdict = Some(Unpaid::Cancelled);
+    assert_eq!(next(&mut hand_over, &pending), ["b", "c"]);
+}
