@@ -7,7 +7,7 @@ use headwater_format::{
 };
 
 use super::head::Head;
-use super::world::World;
+use super::world::{Wallet, World};
 
 /// A listing that is worth enough ends after so many entries.
 pub const LEAST_LISTED: usize = 130;
@@ -113,9 +113,12 @@ impl World {
                 _ => coins.extend(self.head.coins(pocket.address.sub_account(other))),
             }
         }
-        let padding = &self.wallets[wallet].padding;
-        let teller = usize::from(!padding.is_empty() && wanted.passed_over.contains(&0));
-        coins.extend(padding.iter().filter(|_| teller == 0));
+        let Wallet { padding, padder, .. } = &self.wallets[wallet];
+        let is_short = coins.iter().map(|it| u128::from(it.amount)).sum::<u128>() < wanted.enough;
+        let is_asked = *padder == 0 || (wanted.is_decisive && is_short);
+        let is_heard = is_asked && (padding.is_empty() || !wanted.passed_over.contains(padder));
+        let teller = if is_heard { *padder } else { 1 - padder };
+        coins.extend(padding.iter().filter(|_| is_heard));
         let (all, mut worth, mut count) = (coins.len(), 0, 0);
         while count < all && (count < LEAST_LISTED || worth < wanted.enough) {
             (worth, count) = (worth + u128::from(coins[count].amount), count + 1);

@@ -82,8 +82,9 @@ pub struct Wallet {
     pub has_heard_lies: bool,
     /// Its transfers take so much longer to reach the head.
     pub lag_us: u64,
-    /// What the member in use adds to each listing. Another member does not.
+    /// What one of two members adds to each listing, and which. The first is in use.
     pub padding: Vec<Coin>,
+    pub padder: usize,
     /// In this run: what it was denied of history, and whether it has got to pay.
     pub denied: Gaps,
     pub has_paid: bool,

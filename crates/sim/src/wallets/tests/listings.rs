@@ -65,3 +65,17 @@ fn very_many_entries_are_merged_a_part_at_a_time() {
     assert!(signed_at_once() <= 512);
     assert!(with_mutant("wallet-merges-all-at-once", signed_at_once) > Some(1000));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a liar that takes no transfers keeps an order waiting")]
+fn an_unaffordable_order_fails_although_a_member_that_is_never_in_use_invents_money() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.serve(0).unwrap();
+    let invented = Coin { id: headwater_format::EntryId([7; 32]), amount: 5000 };
+    (world.wallets[0].padding, world.wallets[0].padder) = (vec![invented], 1);
+    world.invoice("rent", 4000);
+    assert!(is_pending(&world.send(0, "rent", MAIN).unwrap()));
+    world.wait(120).unwrap();
+    let has_failed = has_ended(Unpaid::TooLittle)(&world.look(0, "rent").unwrap());
+    assert!(has_failed, "known issue: a liar that takes no transfers keeps an order waiting");
+}
