@@ -8,7 +8,7 @@
 
 **Fix.** A failure by date comes first, and the payment is shown in `other_payments`. A stranger's ending counts from its adoption, and a link from when its book's adoptions were complete. A confirmed ending is never displaced.
 
-**Options and wrong guesses.** The simulator's thief now plants endings, names any heir and pays the very order, and two excuses for `stopped` are gone. That found three mistakes in the first attempt: an adoption from before the planting counted as its date; early links had a rule of their own, which made the order circular; and a book that inherits its memos through another book never looked complete.
+**Options and wrong guesses.** The simulator's thief now plants endings, names any heir and pays the very order, and two excuses for `stopped` are gone. That found four mistakes in the first attempt: an adoption from before the planting counted as its date; so did a second adoption after it; early links had a rule of their own, which made the order circular; and a book that inherits its memos through another book never looked complete.
 
 The excuse for a sweep in history that is gone stays, as that wallet lacks history. Two wallets that both used an id before they were joined have told two final answers, so no rule is right for both.
 

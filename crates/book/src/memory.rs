@@ -13,6 +13,8 @@ use crate::{IdHash, Scope, Source, Vouches, short_hash};
 
 /// Bounds what a thief could have a wallet keep. A wallet that then misses its own vouches again.
 const MAX_VOUCHES: usize = 64;
+/// Past this many, a thief's ending may count from a later adoption than its first.
+const MAX_INTAKES: usize = 1024;
 
 /// Reads a list that rows of release 0.8.0 end without.
 pub(crate) fn empty_at_the_end<T: BorshDeserialize>(
@@ -155,6 +157,9 @@ pub(crate) struct Progress {
     /// Its newest adoptions, each with what it vouches for.
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub vouches: Vec<(TransferId, Vouches)>,
+    /// The intakes that later ones have replaced, as it had grown.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub earlier_intakes: Vec<(Scope, Intake)>,
 }
 
 impl Progress {
@@ -173,7 +178,9 @@ impl Progress {
     pub fn note_intake(&mut self, by: Scope, new: Intake) {
         let known = self.intakes.get(&by).filter(|it| self.is_all_in(it));
         if known.is_none_or(|it| new.spot < it.spot && self.is_all_in(&new)) {
-            self.intakes.insert(by, new);
+            let replaced = self.intakes.insert(by, new).map(|it| (by, it));
+            let has_room = self.earlier_intakes.len() < MAX_INTAKES;
+            self.earlier_intakes.extend(replaced.filter(|it| has_room && it.1 != new));
         }
     }
 

@@ -228,7 +228,7 @@ mod tests {
         let outputs =
             |amount, to| vec![Output { reference: b"0".into(), ..Output::new(amount, to) }];
         let link = |from, outputs| {
-            let link = Link::new(payer, from, Vec::new());
+            let link = Link::new(payer, from, b"an id".into());
             link.into_body(HeadId::default(), TransferId::default(), Vec::new(), outputs)
         };
         for (body, is_right) in [

@@ -10,7 +10,7 @@ use headwater_format::{Address, TransferId};
 use headwater_mutants::mutant;
 
 use super::Engine;
-use crate::memory::Spot;
+use crate::memory::{Progress, Spot};
 use crate::*;
 
 /// The turn of a link that was disowned when it was read.
@@ -112,9 +112,9 @@ impl<R: Rows> Engine<R> {
         let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
         let mut unseen = vec![(source, record.spot.snapshot)];
         while let Some((next, snapshot)) = unseen.pop() {
-            for (by, intake) in
-                self.sources[next].intakes.iter().filter(|it| snapshot <= it.1.through)
-            {
+            let Progress { intakes, earlier_intakes, .. } = &self.sources[next];
+            let all = intakes.iter().chain(earlier_intakes.iter().map(|it| (&it.0, &it.1)));
+            for (by, intake) in all.filter(|it| snapshot <= it.1.through) {
                 let book = Source::Book(*by);
                 if self.is_firms(book) {
                     moments.push((by.head == self.head(), intake.spot.snapshot, false));

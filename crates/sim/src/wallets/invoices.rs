@@ -32,6 +32,8 @@ pub struct Invoice {
     pub was_short: bool,
     /// A whole batch has promised it its money.
     is_promised: bool,
+    /// The ids of the whole batches that it came in, which fail together.
+    mates: Vec<String>,
     /// The time of the header in which a link or a memo first ended it.
     pub ended_ms: Option<u64>,
     /// It was open when the head before settled.
@@ -267,6 +269,7 @@ impl World {
         for request in requests {
             let invoice = self.invoices.all.get_mut(&request.id).expect("it was sent");
             invoice.is_promised = invoice.sendings == 1;
+            invoice.mates.extend(requests.iter().map(|it| it.id.clone()));
         }
         Ok(())
     }
@@ -383,6 +386,8 @@ impl World {
             self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
+        let has_short_mate =
+            self.invoices.all[id].mates.iter().any(|it| self.invoices.all[it].was_short);
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
         if why == Unpaid::Stopped {
@@ -401,7 +406,10 @@ impl World {
         let (is_true, path) = match why {
             Unpaid::TooLittle => {
                 let is_broken = invoice.is_promised && *keeps_promises;
-                (invoice.was_short && !is_broken, "wallet: an order fails for lack of money")
+                (
+                    (invoice.was_short || has_short_mate) && !is_broken,
+                    "wallet: an order fails for lack of money",
+                )
             }
             Unpaid::Expired => (
                 invoice.valid_until.is_some() && invoice.valid_until < height,
