@@ -18,7 +18,7 @@ def _note(order: str) -> str:
 
 
 def _links(truth: Truth) -> dict[tuple[str, str], list[tuple[str, int | None]]]:
-    """Those that move money, by firm and note. Each place in a list counts as a link of its own."""
+    """Those that pay, by firm and note. Each place in a list counts as a link of its own."""
     links: dict[tuple[str, str], list[tuple[str, int | None]]] = defaultdict(list)
     for firm in truth.record["firm"]:
         for link in truth.books[firm["book"]]:
@@ -26,7 +26,7 @@ def _links(truth: Truth) -> dict[tuple[str, str], list[tuple[str, int | None]]]:
             if note.startswith(LIST_NOTE):
                 for place in range(len(outputs)):
                     links[firm["name"], PAID_NOTE + note[10 + 32 * place :][:32]].append((link, place))
-            elif outputs:
+            elif outputs and (note or link_of(truth.bodies[link]).get("takes")):
                 links[firm["name"], note].append((link, None))
     return links
 
@@ -84,8 +84,8 @@ def trades_are_as_ordered(truth: Truth) -> Iterator[str]:
     for move in truth.movements:
         if move.kind == "spent" and move.address in firms and move.id not in linked and truth.ledger:
             outputs = truth.bodies[move.id]["outputs"]
-            if any(out["address"] != move.address or out.get("to_main_ledger") for out in outputs):
-                yield f"{move.id} is no link, and takes money from {move.address}"
+            if any(out["address"] != move.address or out.get("to_main_ledger") or out.get("offer") for out in outputs):
+                yield f"{move.id} names no order, and takes money from {move.address}"
 
 
 def trade_reports_are_true(truth: Truth) -> Iterator[str]:
