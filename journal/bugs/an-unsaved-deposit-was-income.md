@@ -6,6 +6,6 @@
 
 **Fix.** A page ends at the last snapshot that holds, a later certificate or the settlement prove saved, so no cursor passes another either. A deposit has no receipt, so the proof of an account's record serves. In a stall there is none, and the page is cut short.
 
-**Cost.** A page whose last round has no transfer of the account's may take one more request.
+**Cost.** A page whose last round has no transfer of the account's may take one more request. At first each account made its own, and 32 webhooks no longer kept up, so they now share one.
 
 **Test.** `a_deposit_is_income_only_once_its_round_is_proven_saved`.

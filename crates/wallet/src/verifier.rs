@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
@@ -42,6 +42,7 @@ use scans::Scans;
 
 /// Rounds this close together are read in one request, with those between them.
 const NEAR_ROUNDS: u64 = 4;
+const SHARING_PATIENCE: Duration = Duration::from_millis(200);
 const OLD_AFTER_ROUNDS: u64 = 64;
 
 /// No honest member sends this.
@@ -73,6 +74,7 @@ pub struct Verifier {
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
+    proving: tokio::sync::Mutex<()>,
     first_seen: OnceLock<u64>,
     settled: OnceLock<Settlement>,
     /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
@@ -98,6 +100,7 @@ impl Verifier {
             head,
             reads_all,
             saved,
+            proving: Default::default(),
             first_seen: OnceLock::new(),
             settled,
             links_from: u64::MAX.into(),
@@ -305,7 +308,11 @@ impl Verifier {
         address: Address,
     ) -> Result<()> {
         if snapshot > self.proven_saved() {
-            self.record(client, address.account()).await?;
+            // One proof serves all accounts' feeds, unless its member is slow.
+            let _turn = tokio::time::timeout(SHARING_PATIENCE, self.proving.lock()).await;
+            if snapshot > self.proven_saved() {
+                self.record(client, address.account()).await?;
+            }
         }
         ensure!(snapshot <= self.proven_saved(), "it does not prove snapshot {snapshot} saved");
         Ok(())
