@@ -12,4 +12,4 @@
 
 **Cost:** About 11 more blocks, one fee, 1 coin an account, and that search.
 
-**Tests:** `an_older_heads_balances_do_not_move_again_whatever_journal_is_lost`, `a_move_whose_new_head_ends_halfway_goes_on_from_there`. No test covers a move by 0.8.0, or a carrier that had paid only some.
+**Tests:** `an_older_heads_balances_do_not_move_again_whatever_journal_is_lost`, `a_move_whose_new_head_ends_halfway_goes_on_from_there`, `a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins`. No test covers a move by 0.8.0, or a carrier that had paid only some.

@@ -469,9 +469,8 @@ async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView
     if header.deposits.count <= number {
         return Ok(waits);
     }
-    // The member may have kept that certificate from the others. A record's proof has their holds.
-    let saved = own.verifier.record(own.client, own.payee.account()).await?.snapshot;
-    Ok(if header.number <= saved { credited } else { waits })
+    own.verifier.require_saved_through(own.client, header.number, own.payee).await?;
+    Ok(credited)
 }
 
 /// For a deposit that has the id of the order for `entry`.

@@ -221,3 +221,19 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
         "known issue: an undated order that failed is paid once it has a date"
     );
 }
+
+#[tokio::test]
+async fn a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins() {
+    let mut spec = Spec { heads: vec![2; 2], ..spec(2) };
+    spec.terms.min_deposit = 1000;
+    let mut firm = Firm::prepare_in(spec, FUNDS).await;
+    let key = SecretKey::generate();
+    write_key(&firm.folder.path().join("poor.key"), &key).unwrap();
+    firm.config["accounts"]["desk"] = json!({ "key": "../poor.key" });
+    firm.net.pay(member(0), Output::new(5, Address::owner_only(key.public()))).await.unwrap();
+    let firm = firm.started().await;
+    firm.close(0).await;
+    firm.process.stop().await.unwrap();
+    let command = firm.move_from(0, "first").replace(&firm.owner_key(), "../poor.key");
+    assert_fails(&firm.home_with("next", &firm.config_in(1)), &command, "this run moved nothing");
+}
