@@ -13,4 +13,4 @@ Locking the mapped pages was not taken. It needs a limit on locked memory that s
 
 **Cost.** The program's size in memory for each process, as nodes on one machine no longer share its pages. Installing the release and restarting ends that.
 
-**Test.** `staging::trust::a_staged_program_needs_its_file_no_more_once_it_runs`.
+**Test.** `staging::trust::a_staged_program_needs_its_file_no_more_once_it_runs`, and `a_program_that_is_damaged_after_its_check_is_not_gone_over_to`.

@@ -13,4 +13,4 @@ The check of the data folder reads the whole log, and so stays at 10 minutes. It
 
 **Cost.** One short process every 4 s while a program is staged, and one more in the stall of the switch.
 
-**Test.** `staging::trust::a_process_whose_start_would_fail_holds_the_switch_up_and_runs_on`. The capability needs root, and was tried only with the tester's script.
+**Test.** `staging::trust::a_process_whose_start_would_fail_holds_the_switch_up_and_runs_on`. For the port, `a_low_port_passes_only_if_this_thread_could_bind_it`.

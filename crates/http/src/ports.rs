@@ -20,3 +20,21 @@ pub fn may_listen(address: SocketAddr) -> Result<()> {
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::{CapabilitySets, set_capabilities};
+
+    use super::*;
+
+    #[test]
+    fn a_low_port_passes_only_if_this_thread_could_bind_it() {
+        let sets =
+            CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+        set_capabilities(None, sets).unwrap();
+        let low = SocketAddr::from(([127, 0, 0, 1], 1));
+        let is_denied =
+            UdpSocket::bind(low).is_err_and(|it| it.kind() == std::io::ErrorKind::PermissionDenied);
+        assert_eq!(may_listen(low).is_err(), is_denied);
+    }
+}

@@ -234,6 +234,27 @@ mod tests {
     use crate::words::Question;
 
     #[tokio::test]
+    async fn a_program_that_is_damaged_after_its_check_is_not_gone_over_to() {
+        let (data, own) = (tempfile::tempdir().unwrap(), crate::with_protocol(1));
+        let (key, bytes) =
+            (SecretKey::from_seed([1; 32]), "#!/bin/sh\necho release 99.0.0+9 is good");
+        let program =
+            Program::named(data.path(), "99.0.0+9".parse().unwrap(), bytes.as_bytes(), &key);
+        std::fs::write(&program.path, bytes).unwrap();
+        let folder = Folder(data.path().into());
+        let staging =
+            Staging::start(own, folder.clone(), data.path().into(), move || vec![key.clone()]);
+        staging.checked.subscribe().wait_for(Option::is_some).await.unwrap();
+        assert_eq!(staging.checked.borrow().as_ref().unwrap().flaw, None);
+
+        std::fs::write(&program.path, bytes.replace("good", "gold")).unwrap();
+        let (head, nonce) = Default::default();
+        let question = Question { head, release: "99.0.0+9".into(), nonce };
+        assert!(staging.switch(Agreement { question, signatures: Vec::new() }).await.is_err());
+        assert_eq!(folder.agreement().unwrap(), None);
+    }
+
+    #[tokio::test]
     async fn a_program_outlasts_a_change_of_the_fuel_key_and_is_no_good_with_a_third() {
         let (data, own) = (tempfile::tempdir().unwrap(), crate::with_protocol(1));
         let (folder, binary) = (Folder(data.path().into()), data.path().join("next"));
