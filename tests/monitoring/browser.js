@@ -33,7 +33,9 @@ export const operator =
       HEADWATER_MANIFEST: `${dirname(member.key_file)}/manifest.json`,
       HOME: dirname(member.key_file),
     };
-    return (await promisify(execFile)(process.env.HEADWATER_BIN, command, { env })).stdout;
+    // A command that outlives its failed test would otherwise keep the run from ending.
+    const options = { env, timeout: 300_000 };
+    return (await promisify(execFile)(process.env.HEADWATER_BIN, command, options)).stdout;
   };
 
 /** Writes a list of heads, each a name and a node. The first node's token also reads the page. */
