@@ -6,6 +6,8 @@
 
 **Fix.** The cache drops what was used longest ago. A reader of old rounds waits for a fetch that is already under way at its member. That alone was too little: the reader gained only 400 payments a second, as each page of 100 was cut from 2,000 movements. A page now stops at about twice its `limit`.
 
+**Still open for many webhooks.** One feed now catches up. 32 accounts' webhooks posted 1,765 a second once behind, against 722 under 0.8.0, and still lost ground (one run each, on a busy machine). The likely cause is that accounts drift further apart than the cache of rounds reaches. Reading old rounds through `Scans` at an own member was tried, but the machine was too busy to measure it, so it was left out.
+
 **Cost.** None measured.
 
 **Test.** `a_reader_waits_only_for_a_fetch_of_its_own_round_at_its_own_member` covers the sharing. Catching up depends on the machine's speed, so no test asserts it.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_version_1_header_takes_the_holds_of_a_later_manifests_members`.
+**Test.** `a_version_1_header_takes_the_holds_of_a_later_manifests_members`, `an_archive_verifies_without_a_manifest_that_never_came_into_force`.

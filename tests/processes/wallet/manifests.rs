@@ -81,3 +81,14 @@ async fn a_restarted_wallet_that_reaches_nobody_knows_an_added_asset_and_denies_
     firm.until(Method::POST, "/v1/payments", &other, |it| it["error"]["code"] == "bad_request")
         .await;
 }
+
+#[tokio::test]
+async fn an_archive_verifies_without_a_manifest_that_never_came_into_force() {
+    let net = Net::funded(spec(2)).await;
+    crate::amending::at(&net, 0, &format!("archive save archive {}", net.naming())).unwrap();
+    let mut announced = net.plan().manifests[0].amended();
+    announced.terms.min_deposit += 1;
+    let text = serde_json::to_vec(&announced).unwrap();
+    std::fs::write(net.root().join("archive/manifest.json"), text).unwrap();
+    run(net.root(), &format!("archive verify archive {}", net.naming()));
+}
