@@ -12,4 +12,6 @@
 
 **Cost:** About 11 more blocks, one fee, 1 coin an account, and that search.
 
-**Tests:** `an_older_heads_balances_do_not_move_again_whatever_journal_is_lost`, `a_move_whose_new_head_ends_halfway_goes_on_from_there`, `a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins`. No test covers a move by 0.8.0, or a carrier that had paid only some.
+**Tests:** `an_older_heads_balances_do_not_move_again_whatever_journal_is_lost`, `a_move_whose_new_head_ends_halfway_goes_on_from_there`, `a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins`. No test covers a carrier that had paid only some.
+
+**Found in the fix,** by a model tester on real processes: a move that was cut short could go on from both of its heads, under different ids, and paid twice. A mark now says whose data its move used (`a_move_that_can_go_on_from_two_heads_goes_on_from_one`). And any mark for a head hid 0.8.0's deposits there. Only a mark that comes first explains a deposit now (`a_deposit_with_no_mark_is_not_hidden_by_another_wallets_later_one`).

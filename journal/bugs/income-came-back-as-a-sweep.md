@@ -13,3 +13,7 @@
 **Cost:** One look at a feed counts as a reader. The first sweep from a former address reads that address's history, once in each run.
 
 **Tests:** `no_payment_is_left_behind_unread`, `no_payment_is_left_behind_unposted`, `what_reaches_a_former_address_late_is_new_money_when_it_is_swept`.
+
+**Found in the fix,** by a model tester on real processes: credited money that passed through a second former address was `received` again, as each address had its own tally. They now share one (`money_that_passes_through_a_second_former_address_is_credited_once`).
+
+**Open:** a reader is unknown if it only ever read under 0.8.0, or at a journal that is not given. Asking for `--credited` of every such journal would end that, but would also refuse every move and half-done move from 0.8.0, so it was not done. Expected to fail: `no_payment_is_left_behind_unread_by_a_reader_of_release_0_8`.

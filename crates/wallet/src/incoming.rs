@@ -5,7 +5,6 @@ mod item;
 mod places;
 mod surplus;
 
-use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -47,7 +46,7 @@ pub struct Account {
     pub formers: Vec<Address>,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
-    tallies: tokio::sync::Mutex<HashMap<Address, surplus::Tally>>,
+    tally: tokio::sync::Mutex<surplus::Tally>,
 }
 
 impl Account {
@@ -66,7 +65,7 @@ impl Account {
             former_since,
             formers: formers.clone(),
             second_opinions: (Instant::now(), 0).into(),
-            tallies: Default::default(),
+            tally: Default::default(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The main ledger's record of where each account has moved from a head.
 //!
 //! A mark is an output that the owner has signed, to [`Address::mark_of_move`], with the new head's
-//! id as its reference. Of two marks, the earlier counts.
+//! id and the start of the id of the head whose data it moves as its reference. Of two marks, the earlier counts.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
@@ -20,6 +20,8 @@ use crate::output::Output;
 pub const MARK_AMOUNT: u64 = 1;
 /// So many fit in one transaction.
 pub const MARKS_AT_ONCE: usize = 64;
+
+const SOURCE_BYTES: usize = 3;
 
 /// An account, and a head that it moves from.
 pub type Departure = (HeadId, Address);
@@ -54,6 +56,8 @@ struct Found {
 struct Traces {
     marked: BTreeSet<HeadId>,
     funded: BTreeSet<HeadId>,
+    /// Funded before any mark named them.
+    unmarked: BTreeSet<HeadId>,
 }
 
 impl<'a> Marks<'a> {
@@ -77,7 +81,7 @@ impl<'a> Marks<'a> {
                 void.insert(head);
             }
         }
-        let mut unmarked = traces.funded.difference(&traces.marked);
+        let mut unmarked = traces.unmarked.iter();
         if let Some(head) = unmarked.find(|it| is_unexplored && **it != self.target) {
             bail!(
                 "since the old head settled, release 0.8.0 has moved accounts of this owner into another \
@@ -87,6 +91,11 @@ impl<'a> Marks<'a> {
             );
         }
         Ok(Checked { marks: self, void, missing })
+    }
+
+    /// A move that was cut short can go on from either of two heads, under different ids.
+    fn reference(&self) -> Vec<u8> {
+        [&self.target.0[..], &self.old_head.0[..SOURCE_BYTES]].concat()
     }
 
     async fn read(&self) -> Result<Vec<Found>> {
@@ -104,8 +113,14 @@ impl<'a> Marks<'a> {
                     .flat_map(|it| &it.transactions)
                     .filter(|it| it.transfer.is_witnessed_by(&self.owner));
                 let outputs = signed.flat_map(|it| &it.transfer.body.outputs);
-                for head in outputs.filter(|it| it.address == address).filter_map(named_head) {
+                for mark in outputs.filter(|it| it.address == address) {
+                    let Some(head) = named_head(mark) else { continue };
                     if head == self.target {
+                        ensure!(
+                            mark.reference == self.reference(),
+                            "a move of {account} into this head was begun with another head's data, so its \
+                             balances would count twice: run that command again to finish it"
+                        );
                         found.height = Some(height);
                         break 'blocks;
                     }
@@ -140,6 +155,9 @@ impl<'a> Marks<'a> {
                     && !is_given_back(self.ledger, deposit.head, body.id()).await?
                 {
                     traces.funded.insert(deposit.head);
+                    traces
+                        .unmarked
+                        .extend(Some(deposit.head).filter(|it| !traces.marked.contains(it)));
                 }
             }
         }
@@ -153,7 +171,7 @@ impl<'a> Marks<'a> {
         view: &HeadView,
     ) -> Result<Transfer> {
         let mark = |&(from, account): &Departure| format::Output {
-            reference: self.target.0.into(),
+            reference: self.reference(),
             ..format::Output::new(MARK_AMOUNT, account.mark_of_move(from))
         };
         let outputs = Vec::from_iter(missing.iter().take(MARKS_AT_ONCE).map(mark));
@@ -216,7 +234,11 @@ impl Checked<'_> {
 }
 
 fn named_head(output: &format::Output) -> Option<HeadId> {
-    output.reference[..].try_into().ok().map(HeadId)
+    output
+        .reference
+        .split_first_chunk()
+        .filter(|it| it.1.len() == SOURCE_BYTES)
+        .map(|it| HeadId(*it.0))
 }
 
 fn moved_elsewhere((from, account): Departure, to: HeadId) -> String {

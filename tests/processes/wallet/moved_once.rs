@@ -237,3 +237,108 @@ async fn a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins() {
     let command = firm.move_from(0, "first").replace(&firm.owner_key(), "../poor.key");
     assert_fails(&firm.home_with("next", &firm.config_in(1)), &command, "this run moved nothing");
 }
+
+#[tokio::test]
+async fn money_that_passes_through_a_second_former_address_is_credited_once() {
+    let firm = firm_with_heads(1).await;
+    let (mut addresses, mut keys) = (vec![firm.account], vec![firm.owner_key()]);
+    firm.status_when(|it| it["role"] == "paying").await;
+    for name in ["second.key", "third.key"] {
+        let (key, file, mut config) =
+            (SecretKey::generate(), firm.folder.path().join(name), firm.config.clone());
+        write_key(&file, &key).unwrap();
+        config["accounts"]["desk"] = json!({ "key": file, "former": addresses });
+        let (old, new) = (addresses[addresses.len() - 1], Address::owner_only(key.public()));
+        firm.process.stop().await.unwrap();
+        firm.run_in(0, &format!("rekey {old} --book {new} --key {}", keys[keys.len() - 1]))
+            .unwrap();
+        firm.restart_with(&config).await;
+        firm.status_when(|it| it["role"] == "paying").await;
+        addresses.push(new);
+        keys.push(file.display().to_string());
+    }
+    firm.net.pay(member(1), Output::new(50, addresses[0])).await.unwrap();
+    for (pair, key) in addresses.windows(2).zip(keys) {
+        firm.run_in(0, &format!("pay {} {} --from {} --key {key}", pair[1], FUNDS + 50, pair[0]))
+            .unwrap();
+    }
+    let page =
+        firm.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true).await;
+    let received =
+        page["payments"].as_array().unwrap().iter().filter(|it| it["kind"] == "received");
+    assert_eq!(
+        Vec::from_iter(received.map(|it| text(&it["amount"]).parse::<u64>().unwrap())),
+        [FUNDS, 50],
+        "{page}"
+    );
+}
+
+#[tokio::test]
+async fn a_move_that_can_go_on_from_two_heads_goes_on_from_one() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.process.stop().await.unwrap();
+    let (direct, admin) = (firm.move_from(0, "first"), firm.net.ledger_admin().unwrap());
+    // Its mark cannot become final, so it deposits nothing.
+    admin.set_block_ms(3_600_000).await.unwrap();
+    assert_fails(
+        &firm.home_with("second", &firm.config_in(1)),
+        &format!("{direct} --timeout 0"),
+        "in time",
+    );
+    admin.set_block_ms(200).await.unwrap();
+    firm.close(1).await;
+    let third = firm.home_with("third", &firm.config_in(2));
+    firm.interrupt_after_deposit(&third, &direct);
+    assert_fails(
+        &firm.home_with("other", &firm.config_in(2)),
+        &firm.move_from(1, "second"),
+        "would count twice",
+    );
+    run(&third, &direct);
+    assert_eq!(firm.owned_in(2).await, FUNDS);
+}
+
+#[tokio::test]
+async fn a_deposit_with_no_mark_is_not_hidden_by_another_wallets_later_one() {
+    let firm = firm_with_heads(3).await;
+    write_key(&firm.folder.path().join("till.key"), &SecretKey::generate()).unwrap();
+    let [before, after] = [0, 1].map(|head| {
+        let mut config = firm.config_in(head);
+        config["accounts"]["desk"] = json!({ "key": "../till.key", "owner": firm.account.owner });
+        config
+    });
+    let till = firm.serve("served", &before, super::firm::init).await;
+    till.status_when(|it| it["role"] == "paying").await;
+    firm.close(0).await;
+    for wallet in [&*firm, &till] {
+        wallet.process.stop().await.unwrap();
+    }
+    // All that a move by release 0.8.0 leaves on the main ledger.
+    let (owner, key) = (firm.account.owner, firm.owner_key());
+    let grant = headwater_format::Entry::new(10_000, Address::owner_only(owner));
+    firm.net.ledger_admin().unwrap().faucet(&[grant]).await.unwrap();
+    firm.run_in(1, &format!("deposit 1000 --to {} --key {key}", Address::carrier(owner))).unwrap();
+    run(&firm.home_with("second", &after), &firm.move_from(0, "served"));
+    assert_fails(
+        &firm.home_with("third", &firm.config_in(2)),
+        &firm.move_from(0, "first"),
+        "--first-move",
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a reader that no journal has noted is left behind")]
+async fn no_payment_is_left_behind_unread_by_a_reader_of_release_0_8() {
+    let firm = firm_with_heads(2).await;
+    firm.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true).await;
+    firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
+    firm.close(0).await;
+    firm.process.stop().await.unwrap();
+    std::fs::remove_dir_all(firm.home.join("journal/readers")).unwrap();
+    let made = try_run(
+        &firm.home_with("next", &firm.config_in(1)),
+        "wallet init --after ../first/journal",
+    );
+    assert!(made.is_err(), "known issue: a reader that no journal has noted is left behind");
+}

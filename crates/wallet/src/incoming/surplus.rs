@@ -2,7 +2,7 @@
 //! never been credited. It counts once it arrives, as whatever the sweeps bring beyond the balance
 //! at that end.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use headwater_format::{Address, Asset, EntryId};
@@ -12,16 +12,14 @@ use super::{Feed, Incoming, first_kept};
 use crate::Node;
 use crate::verifier::Depth;
 
-/// What one former account's history shows, as far as it has been read.
+/// What the former addresses' history shows, as far as it has been read. They are read together, as
+/// money may pass through several.
 #[derive(Default)]
 pub struct Tally {
-    /// The last snapshot of its feed.
-    end: u64,
-    /// The account's other addresses.
-    heirs: Vec<Address>,
+    /// The last snapshot of each address's feed. The present one's has no end.
+    ends: BTreeMap<Address, u64>,
     next: u64,
-    /// By sub-account.
-    pots: HashMap<(u32, Asset), Pot>,
+    pots: HashMap<(Address, Asset), Pot>,
     late_offers: HashSet<EntryId>,
     surplus: HashMap<EntryId, u64>,
 }
@@ -35,10 +33,23 @@ struct Pot {
 
 impl Tally {
     fn add(&mut self, Movement { cursor, id, address, asset, amount, kind, .. }: Movement) {
-        let pot = self.pots.entry((address.number, asset)).or_default();
-        let (is_late, sum) = (cursor.snapshot > self.end, u128::from(amount));
+        let pot = self.pots.entry((address, asset)).or_default();
+        let (is_late, sum) = (
+            self.ends.get(&address.account()).is_some_and(|end| cursor.snapshot > *end),
+            u128::from(amount),
+        );
         match kind {
-            MovementKind::Deposit { .. } | MovementKind::Received { .. } => pot.balance += sum,
+            MovementKind::Deposit { .. } => pot.balance += sum,
+            MovementKind::Received { entry, from, is_change, .. } => {
+                pot.balance += sum;
+                let is_own = |it: &Address| {
+                    it.number == address.number && self.ends.contains_key(&it.account())
+                };
+                if !is_change && from.iter().all(is_own) {
+                    let new = self.surplus.get(&entry).copied().unwrap_or(0);
+                    pot.credited += sum.saturating_sub(new.into());
+                }
+            }
             MovementKind::Offered { entry, maker, .. } if is_late && maker == address => {
                 self.late_offers.insert(entry);
             }
@@ -55,7 +66,8 @@ impl Tally {
                     let to = output.address;
                     if is_late
                         && (to.number, output.asset) == (address.number, asset)
-                        && self.heirs.contains(&to.account())
+                        && to != address
+                        && self.ends.contains_key(&to.account())
                         && !output.to_main_ledger
                     {
                         let swept = output.amount.min(left);
@@ -79,30 +91,29 @@ impl Feed<'_> {
     pub(super) async fn split_sweeps(&self, items: Vec<Incoming>) -> Result<Vec<Incoming>> {
         let mut split = Vec::new();
         for item in items {
-            let (snapshot, mut surplus) = (item.at.snapshot, 0u64);
+            let snapshot = item.at.snapshot;
             // Sweeps by memos have a rule of their own.
             let is_by_hand = self.service.core.members.verifier.has_only_links_from(snapshot);
-            for &(former, end) in self.sources.iter().filter(|it| is_by_hand && it.1 < snapshot) {
-                if item.is_sweep_from(former.account()) {
-                    surplus = surplus
-                        .saturating_add(self.surplus_in(&item, former.account(), end).await?);
-                }
-            }
+            let mut ended = self.sources.iter().filter(|it| is_by_hand && it.1 < snapshot);
+            let is_late = ended.any(|it| item.is_sweep_from(it.0.account()));
+            let surplus = if is_late { self.surplus_in(&item).await? } else { 0 };
             split.extend(item.with_new_money(surplus));
         }
         Ok(split)
     }
 
-    async fn surplus_in(&self, sweep: &Incoming, former: Address, end: u64) -> Result<u64> {
-        let heirs =
-            Vec::from_iter(self.sources.iter().map(|it| it.0.account()).filter(|it| *it != former));
-        let mut tallies = self.account.tallies.lock().await;
-        let tally = tallies.entry(former).or_default();
-        if (tally.end, &tally.heirs) != (end, &heirs) {
-            *tally = Tally { end, heirs, ..Tally::default() };
+    async fn surplus_in(&self, sweep: &Incoming) -> Result<u64> {
+        let mut ends = BTreeMap::from_iter(self.sources.iter().map(|it| (it.0.account(), it.1)));
+        // With no known end, all that comes from such an address counts as credited.
+        for former in &self.left_out {
+            ends.entry(former.account()).or_insert(u64::MAX);
+        }
+        let formers = Vec::from_iter(ends.iter().filter(|it| *it.1 < u64::MAX).map(|it| *it.0));
+        let mut tally = self.account.tally.lock().await;
+        if tally.ends != ends {
+            *tally = Tally { ends, ..Tally::default() };
         }
         let members = &self.service.core.members;
-        let what = (Party::Account(former), Lens { asset: None, offers: true });
         let depth = Depth {
             since: self.account.former_since,
             can_check: false,
@@ -110,19 +121,28 @@ impl Feed<'_> {
             limit: None,
         };
         while tally.next <= sweep.at.snapshot {
-            let from = Cursor::start_of(tally.next);
-            let read =
-                |node: Node| async move { members.verifier.feed(&node, what, from, depth).await };
-            match members.ask(read).await {
-                Ok(page) => {
-                    ensure!(page.through >= tally.next, "the member is behind the sweep");
-                    page.movements.into_iter().for_each(|it| tally.add(it));
-                    tally.next = page.through + 1;
-                }
-                Err(error) => {
-                    tally.next = first_kept(&error).filter(|it| *it > from).ok_or(error)?.snapshot
-                }
+            let (from, mut through, mut found) =
+                (Cursor::start_of(tally.next), u64::MAX, Vec::new());
+            for &former in &formers {
+                let what = (Party::Account(former), Lens::ALL);
+                let read = |node: Node| async move {
+                    members.verifier.feed(&node, what, from, depth).await
+                };
+                through = through.min(match members.ask(read).await {
+                    Ok(page) => {
+                        found.extend(page.movements);
+                        page.through
+                    }
+                    Err(error) => {
+                        first_kept(&error).filter(|it| *it > from).ok_or(error)?.snapshot - 1
+                    }
+                });
             }
+            ensure!(through >= tally.next, "the member is behind the sweep");
+            found.retain(|it| it.cursor.snapshot <= through);
+            found.sort_by_key(|it| it.cursor);
+            found.into_iter().for_each(|it| tally.add(it));
+            tally.next = through + 1;
         }
         Ok(tally.surplus.get(&sweep.entry).copied().unwrap_or(0))
     }
