@@ -280,3 +280,10 @@ impl Source {
         }
     }
 }
+
+#[test]
+fn a_sources_row_is_read_without_the_three_lists_that_release_0_8_0_lacked() {
+    let progress = Progress { through: 7, unnamed_vouches: Vouches::ALL, ..Progress::default() };
+    let row = headwater_format::encode(&progress);
+    assert_eq!(headwater_format::decode(&row[..row.len() - 3 * 4]).ok(), Some(progress));
+}

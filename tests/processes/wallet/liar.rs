@@ -48,6 +48,7 @@ pub enum Lie {
     HasNoHolds,
     /// Each entry that it lists has the largest amount.
     Inflates,
+    HidesOffers,
     /// As a group's node that has lost its mates: it says so, and passes no transfer on.
     IsCutOff,
     /// Its feeds start from the head's start, whatever is asked.
@@ -264,6 +265,7 @@ impl Liar {
             (Lie::RaisesHeight, "status") => said["ledger"]["height"] = json!(1_000_000_000),
             (Lie::Settled, "status") => said["condition"] = json!("settled"),
             (Lie::IsCutOff, "status") => said["condition"] = json!("stalled"),
+            (Lie::HidesOffers, "offers") => said["offers"] = json!([]),
             (Lie::Inflates, "entries") => {
                 let entries = said["entries"].as_array_mut().unwrap().iter_mut();
                 entries.for_each(|entry| entry["amount"] = json!(u64::MAX.to_string()));
