@@ -40,7 +40,7 @@ impl Story {
             world.bind_to_one_book(false)?;
             let engine = world.wallets[0].engine.as_ref().expect("it runs");
             Ok(engine.standing() == Standing::Current
-                && engine.open_tasks(usize::MAX).iter().all(is_withdrawal))
+                && world.tasks_to_end(0).iter().all(is_withdrawal))
         })?;
         world.pays_out = true;
         world.await_final(0..1, world.invoices.all.keys().cloned().collect())?;
@@ -55,6 +55,14 @@ impl World {
             signers.iter().map(|it| (it.address, it.key.public())).collect::<Vec<_>>()
         };
         wallet.engine.is_none() || wallet.is_command || keys(&wallet.signers) != keys(&self.signers)
+    }
+
+    /// An order that is dated after the settlement is the next head's to end.
+    fn tasks_to_end(&self, wallet: usize) -> Vec<Task> {
+        let mut tasks =
+            self.wallets[wallet].engine.as_ref().expect("it runs").open_tasks(usize::MAX);
+        tasks.retain(|it| self.head.settled_ms.is_none_or(|ms| it.created_at_ms < Some(ms)));
+        tasks
     }
 
     pub fn await_that(
@@ -83,7 +91,7 @@ impl World {
                 }
             }
             // An id that is in conflict may still be pending for its other order.
-            Ok(open.is_empty() && wallets.clone().all(|it| world.engine(it).summary().pending == 0))
+            Ok(open.is_empty() && wallets.clone().all(|it| world.tasks_to_end(it).is_empty()))
         })
     }
 
