@@ -6,8 +6,8 @@
 
 **Cause.** The log was believed, though a restored one lacks what came after.
 
-**Fix.** A node that sees a loss of data drops its approval, and logs that before it fetches a round. It keeps the manifest for its guard. The status shows an open seal that still proposes.
+**Fix.** A node that sees a loss of data drops its approval, and logs that before it fetches a round. It keeps the manifest for its guard. The status shows an open seal that still proposes. Taking an approval back starts a round if all peers are linked, as only that shows a backup to be old. With a peer away it starts none, so a restore before the next round still goes unnoticed.
 
 **Cost.** An operator approves again after a restore.
 
-**Tests.** `members::tests::approvals`, with the mutant `trust-a-restored-approval`.
+**Tests.** `members::tests::approvals`, with the mutants `trust-a-restored-approval` and `take-back-in-silence`.

@@ -16,3 +16,5 @@ Waiting for an uncut view would let a flood of deposits hold a leaver, so that i
 **Cost.** A departure waits about 12 blocks after the head's last withdrawal. A deposit that reaches the ledger only after the agreement is still credited to the firm as an outside owner, as no node can know of it.
 
 **Tests.** `members::tests::departures`, with a mutant for each rule, and the random stories of `members`, which now have deposits under way, lists and lower fees.
+
+**Two more routes,** found by a model tester on real processes after the fix. Deposits were logged only from the approval on, so an earlier restart forgot one that a rollback hid: every member now logs those that pay it, with its next write. A cut view was looked for only at the approval: it now holds the proposal back whenever it occurs. The mutants are `log-only-a-leavers-deposits` and `look-for-a-cut-only-once`.

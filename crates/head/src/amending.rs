@@ -11,7 +11,6 @@ use std::cell::Cell;
 
 use borsh::BorshDeserialize;
 use headwater_api::{AmendmentStatus, AmendmentStep, Approval, LeaversRisk};
-use headwater_format::limits::SURELY_LISTED_DEPOSITS;
 use headwater_format::{
     Address, AmendProposal, Amounts, Asset, Changing, DepositId, Hash, HeadEvent, HeadView, Header,
     Manifest, PublicKey, decode, encode,
@@ -20,7 +19,7 @@ use headwater_guard::{Guard, dearer};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
-use self::departure::{Departure, OwnDeposits, takeable};
+use self::departure::{Departure, OwnDeposits, may_be_cut};
 use crate::config::{Known, NodeKeys};
 use crate::intake::Promised;
 use crate::interface::Effect;
@@ -30,7 +29,7 @@ use crate::outbox::Outbox;
 
 /// The head's manifests, the approved one with a leaver's limits, and whether that approval stands.
 type Facts = (Vec<Manifest>, Option<(Manifest, Amounts)>, bool);
-/// They follow the [`Facts`] in a leaver's record. Release 0.8.0 wrote none.
+/// They follow the [`Facts`], if there are any. Release 0.8.0 wrote none.
 type LeaversFacts = (Vec<LeaversRisk>, OwnDeposits);
 
 /// Whether [`Amending::read`] gets all of that record.
@@ -111,18 +110,26 @@ impl Amending {
     }
 
     pub fn log(&mut self, out: &mut Outbox) {
-        let known = self.known.proven();
-        if known.edition() == 0 && self.approval.is_none() {
-            return;
+        if let Some(record) = self.new_record() {
+            out.append(record);
+        }
+    }
+
+    /// None if the log has all this already.
+    fn new_record(&mut self) -> Option<Record> {
+        let (known, deposits) = (self.known.proven(), &self.departure.deposits);
+        let is_blank = known.edition() == 0 && self.approval.is_none() && deposits.is_empty();
+        if is_blank && self.logged.is_none() {
+            return None;
         }
         let approved = self.approval.as_ref().map(|it| (&it.manifest, &it.most_owned));
         let mut bytes = encode(&(Vec::from_iter(known.editions()), approved, self.is_approved));
-        if let Some(approval) = self.unannounced().filter(|it| self.leaves_by(it)) {
-            bytes.extend(encode(&(&approval.despite, &self.departure.deposits)));
+        let despite = self.approval.as_ref().map_or(&[][..], |it| &it.despite);
+        if !despite.is_empty() || !deposits.is_empty() {
+            bytes.extend(encode(&(despite, deposits)));
         }
-        if self.logged.replace(bytes.clone()).as_ref() != Some(&bytes) {
-            out.append(Record::Amending(bytes));
-        }
+        let is_new = self.logged.replace(bytes.clone()).as_ref() != Some(&bytes);
+        is_new.then_some(Record::Amending(bytes))
     }
 
     /// Release 0.8.0 also logged what its settings named, so the log alone proves nothing.
@@ -175,12 +182,20 @@ impl Amending {
         best: Option<&Header>,
         view: &HeadView,
         events: impl Iterator<Item = &'a HeadEvent>,
+        out: &mut Outbox,
     ) {
         let is_leaving = best.is_some_and(|it| self.is_leaving(it));
-        let before = is_leaving.then(|| self.departure.deposits.clone());
+        let before = self.departure.deposits.clone();
         self.departure.note_deposits(view, &self.known.get(), self.funds, is_leaving);
         self.departure.note_ends(view, events, best.map_or(0, |it| it.deposits.count));
-        self.has_news |= before.is_some_and(|it| it != self.departure.deposits);
+        // One that has ended needs no record, as the logged header shows that too.
+        let has_news = self.departure.deposits.iter().any(|(id, it)| before.get(id) != Some(it));
+        if has_news
+            && (is_leaving || !mutant("log-only-a-leavers-deposits"))
+            && let Some(record) = self.new_record()
+        {
+            out.append_with_next(record);
+        }
     }
 
     /// Whether it must not propose that deposit.
@@ -225,7 +240,7 @@ impl Amending {
             return Ok(());
         }
         let view = fresh_view.ok_or("this member leaves, and must see the main ledger first")?;
-        if takeable(view, &self.known.get()).count() >= SURELY_LISTED_DEPOSITS {
+        if may_be_cut(view, &self.known.get()) {
             return Err(
                 "this member leaves, and more deposits wait than it can see. Those who stay \
                         could take one that pays it: try again later, or give \
@@ -337,7 +352,7 @@ impl Amending {
     fn obstacle(&self, approval: &Approval, header: &Header) -> Option<&'static str> {
         let lacks_fuel = !self.has_fuel && !mutant("propose-without-fuel");
         let departure = self.leaves_by(approval).then_some(&self.departure);
-        (departure.and_then(|it| it.obstacle(header, &approval.most_owned)))
+        (departure.and_then(|it| it.obstacle(header, approval)))
             .or(lacks_fuel.then_some("the fuel key lacks a final reserve for the new dispute fee"))
     }
 

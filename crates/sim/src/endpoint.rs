@@ -155,8 +155,10 @@ impl World {
                 process.gateways.on_working(gateway, now_ms);
             }
             let delay_us = self.dice.up_to(self.setup.block_us() / 5);
-            // A start seals nothing until then, so a ledger that is always slow would hide its races.
-            let delay_us = if is_first && delay_us.is_multiple_of(2) { 0 } else { delay_us };
+            // A restart seals nothing until then, so a ledger that is always slow would hide its races.
+            let signed = &self.heads[self.nodes[node].head].highest_signed;
+            let is_restart = is_first && signed.iter().any(|&round| round > 0);
+            let delay_us = if is_restart && delay_us.is_multiple_of(2) { 0 } else { delay_us };
             self.schedule(node, delay_us, Task::Event(Event::Ledger(Box::new(sighting))));
         }
     }

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_api::{Approval, LeaversRisk};
+use headwater_format::limits::{FINALITY_BLOCKS, SURELY_LISTED_DEPOSITS};
 use headwater_format::{
     Amounts, Deposit, DepositId, Entry, EventKind, HeadEvent, HeadView, Header, Manifest, PublicKey,
 };
@@ -34,18 +35,24 @@ struct Mark {
 
 #[derive(Default)]
 pub(super) struct Departure {
-    /// Watched before any approval too, which may come just when a rollback hides one.
+    /// Watched and logged before any approval too, which may come just when a rollback hides one.
     pub deposits: OwnDeposits,
     shunned: Vec<DepositId>,
     mark: Option<Mark>,
+    is_view_cut: bool,
 }
 
 /// Those of the view that the head could still take.
-pub(super) fn takeable<'a>(
+fn takeable<'a>(
     view: &'a HeadView,
     manifest: &'a Manifest,
 ) -> impl Iterator<Item = &'a (DepositId, Deposit)> {
     view.deposits.iter().filter(|(_, it)| it.deadline > view.tip.height && manifest.takes(it))
+}
+
+/// Whether more deposits may wait than the view lists.
+pub(super) fn may_be_cut(view: &HeadView, manifest: &Manifest) -> bool {
+    takeable(view, manifest).count() >= SURELY_LISTED_DEPOSITS
 }
 
 impl Departure {
@@ -73,6 +80,7 @@ impl Departure {
         is_leaving: bool,
     ) {
         self.shunned.clear();
+        self.is_view_cut = may_be_cut(view, manifest) && !mutant("look-for-a-cut-only-once");
         if mutant("forget-hidden-deposits") {
             self.deposits.clear();
         }
@@ -129,8 +137,15 @@ impl Departure {
         self.deposits.values().filter(is_open).flat_map(|it| it.share.iter()).collect()
     }
 
-    /// What it still waits for after `header`, if it may keep `most_owned`.
-    pub fn obstacle(&self, header: &Header, most_owned: &Amounts) -> Option<&'static str> {
+    /// What it still waits for after `header`.
+    pub fn obstacle(&self, header: &Header, approval: &Approval) -> Option<&'static str> {
+        let Approval { most_owned, despite, .. } = approval;
+        if self.is_view_cut && !despite.contains(&LeaversRisk::UnseenDeposits) {
+            return Some(
+                "this member leaves, and more deposits wait than it can see: wait, or approve \
+                 again with --despite-unseen-deposits",
+            );
+        }
         let Some(mark) = self.mark else {
             return Some(
                 "this member leaves, and waits for its transfers' outcomes, or the ledger",

@@ -61,8 +61,6 @@ pub(super) struct Keeper {
     pub amending: Amending,
     /// That of the round after the best certificate.
     pub edition: u32,
-    /// The round that this process has signed last.
-    pub last_signed: Option<u64>,
     pub chores_due_us: u64,
 }
 
@@ -111,7 +109,6 @@ impl Keeper {
             ordered_at: Default::default(),
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
             edition: 0,
-            last_signed: None,
             chores_due_us: 0,
             life,
             identity,

@@ -155,15 +155,13 @@ impl Member {
 }
 
 impl Keeper {
-    /// Whether the peers that it has heard were still the members then. If not, it has lost data, and
-    /// later members may have saved anything. It cannot wait for those in any case, as a joiner that
-    /// vanishes would then block every close.
+    /// Whether the peers that it has heard were still the members then. If the ledger had the
+    /// manifest at this process's start, it may be running the turn a second time, from a backup, and
+    /// the later members may have saved anything.
     fn has_seen_turn_coming(&self) -> bool {
         let (known, seat) = (self.identity.known.get(), self.identity.manifest.edition());
         let next_seat = (seat..=known.edition()).find(|&it| known.seating(it) > seat);
-        let last = self.votes.certificates().best().filter(|it| it.header.turns_to().is_some());
-        let has_seen = next_seat.is_some_and(|it| self.amending.began_before(it))
-            || last.is_some_and(|last| self.last_signed == Some(last.number()));
+        let has_seen = next_seat.is_some_and(|it| self.amending.began_before(it));
         (has_seen || mutant("hear-former-members")) && !mutant("hear-anew-at-each-turn")
     }
 
@@ -181,7 +179,7 @@ impl Keeper {
         self.amending.on_fresh_view(view);
         if is_voter {
             let best = self.votes.certificates().best().map(|best| &best.header);
-            self.amending.watch_deposits(best, view, self.ledger.events());
+            self.amending.watch_deposits(best, view, self.ledger.events(), &mut self.out);
         }
     }
 

@@ -34,7 +34,6 @@ fn members_and_keys_change_with_faults_and_betrayals_at_every_step() {
 fn each_rule_of_a_members_turn_is_missed_without_it() {
     for rule in [
         "propose-without-fuel",
-        "heed-former-keys",
         "keep-the-last-header-back",
         "take-transfers-while-exposed",
         "judge-while-exposed",

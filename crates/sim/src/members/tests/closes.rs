@@ -51,6 +51,12 @@ fn joiner_vanishes(founders_restart: bool) -> Verdict {
     story.run_blocks(3)?;
     story.world.sole_guard = Some(STAYER);
     story.clients.pay_at(STAYER, &mut story.world);
+    if founders_restart {
+        story.run_blocks(2 * STALL_LIMIT_BLOCKS)?;
+        assert!(story.is_open());
+        let order = Request::CloseFrom { least_snapshot: saved };
+        assert_eq!(story.ask(STAYER, order)?, Reply::Accepted);
+    }
     assert!(story.settle()? > saved);
     Ok(())
 }
@@ -60,9 +66,30 @@ fn a_joiner_that_vanishes_cannot_keep_the_head_open() {
     needs("hear-anew-at-each-turn", || joiner_vanishes(false));
 }
 
+/// They cannot tell that from a restore, after which they would run the turn a second time.
 #[test]
-fn nor_if_all_others_have_restarted_since_the_announcement() {
-    needs("hear-anew-at-each-turn", || joiner_vanishes(true));
+fn if_all_others_have_restarted_since_the_announcement_they_close_on_an_order() {
+    needs("hear-former-members", || joiner_vanishes(true));
+}
+
+#[test]
+fn a_header_of_former_keys_with_the_newest_number_is_no_rival() {
+    needs("heed-former-keys", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        story.liars.honest = JOINER;
+        story.reach_step(RETIRED)?;
+        story.run_blocks(2)?;
+        let mut header = story.liars.forge(0, true, &story.world).expect("they can").header;
+        header.number = story.newest().expect("it has run").number;
+        let forged = story.liars.editions[0].sign(header, Vec::new());
+        let links = &story.world.firms[JOINER].process.as_ref().expect("it runs").links;
+        let link = *links.keys().next().expect("it is linked");
+        let message = headwater_head::Message::Certificates(vec![forged.into()]);
+        story.world.tell(JOINER, Event::Message { link, message });
+        story.run_blocks(5)?;
+        assert!(story.is_open());
+        story.pay().map(drop)
+    });
 }
 
 #[test]

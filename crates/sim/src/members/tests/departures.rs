@@ -180,3 +180,38 @@ fn stayers_that_lose_their_disks_at_the_turn_fetch_from_the_leaver() {
     let step = step_reached().expect("no promise of safety is broken");
     assert!(step > 3, "known issue: nobody fetches from a leaver after the turn");
 }
+
+#[test]
+fn a_hidden_deposit_is_remembered_across_a_restart_before_the_approval() {
+    needs("log-only-a-leavers-deposits", || {
+        let mut story = leaving()?;
+        story.deposit_for(LEAVER, LARGE_DEPOSIT, 40);
+        story.run_blocks(4)?;
+        story.world.lose_power(LEAVER);
+        story.world.ledger.roll_back(&Rollback::new(5, Erased::Drop)).unwrap();
+        story.world.start(LEAVER);
+        story.run_blocks(2)?;
+        story.is_approving = true;
+        story.run_blocks(30)?;
+        assert_eq!(story.step(), 0);
+        story.reach_step(RETIRED)
+    });
+}
+
+#[test]
+fn a_backlog_that_comes_after_a_leavers_approval_holds_it_until_its_operator_says_so() {
+    needs("look-for-a-cut-only-once", || {
+        let mut story = leaving()?;
+        assert_eq!(story.approve_despite(&[])?, Reply::Accepted);
+        for _ in 0..3 * SURELY_LISTED_DEPOSITS {
+            story.deposit_for(STAYER, COIN, 1000);
+        }
+        story.run_blocks(3)?;
+        [1, STAYER].into_iter().for_each(|firm| story.approve(firm));
+        story.run_blocks(1)?;
+        assert_eq!(story.step(), 0);
+        assert!(story.obstacle(LEAVER)?.contains("--despite-unseen-deposits"));
+        story.approve_despite(&[LeaversRisk::UnseenDeposits])?;
+        story.run_until("the agreement", |it| it.step() > 0)
+    });
+}

@@ -1,0 +1,13 @@
+# A joiner's late `rekey` closed the head
+
+**Found by** a model tester, reading the code.
+
+**How it showed.** The joiner's node found another key on its account, and signed nothing at the turn.
+
+**Cause.** Only those who stay looked for that, and only as they approved.
+
+**Fix.** Every member looks, also among its `pending` transfers, and refuses such a transfer from then until the turn.
+
+**Cost.** A joiner cannot replace those keys meanwhile. A `rekey` that is in an open round, and not yet `pending`, at the moment of the last approval still gets through.
+
+**Tests.** `a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money`.
