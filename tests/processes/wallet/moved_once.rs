@@ -176,6 +176,8 @@ async fn an_order_from_after_the_settlement_stays_listed_and_is_paid_in_the_next
     let is_sent_on =
         |it: &Value| it["error"]["message"].as_str().is_some_and(|it| it.contains("next head"));
     firm.until(Method::POST, "/v1/payments", &order, is_sent_on).await;
+    let pending = firm.call(Method::GET, "/v1/payments?pending=true", &Value::Null).await;
+    assert_eq!(pending["payments"][0]["id"], "late");
     assert_eq!(
         firm.call(Method::GET, "/v1/payments/late", &Value::Null).await["status"],
         "pending"

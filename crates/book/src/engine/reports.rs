@@ -103,7 +103,10 @@ impl<R: Rows> Engine<R> {
         counts: impl Fn(&Order) -> bool,
     ) -> Option<Vec<(Task, Report)>> {
         let with_report = |task: Task| (task.clone(), self.report_open(task.key));
-        let is_pending = |task: &Task| self.is_surely_open(task.key).unwrap_or(false);
+        let is_pending = |task: &Task| {
+            let is_stranded = self.has_ended() && self.refuse_to_fail(task, false).is_some();
+            is_stranded || self.is_surely_open(task.key).unwrap_or(false)
+        };
         let pending = self.open_tasks_of(counts).take(limit).filter(is_pending).map(with_report);
         (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
     }
