@@ -12,4 +12,6 @@
 
 **Cost.** A wallet that is never idle pauses for 0.1 to 1 s after each 10 s, which will show in its slowest hundredth of payments. That was not measured.
 
-**Test.** `crates/sim/src/wallets/tests/turns.rs`. The second look for lapsed offers has no test of its own.
+**Test.** `crates/sim/src/wallets/tests/turns.rs`. Also `a_lapsed_reservation_is_taken_back_although_the_member_in_use_hides_it`.
+
+A standby's nonce, which it needs before it serves customers, missed the pause too, because only a paying wallet stopped backing off. Now any does. That has no test of its own, and a first request can still wait for a whole turn.

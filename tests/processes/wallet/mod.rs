@@ -29,6 +29,7 @@ mod paging;
 mod partners;
 mod rates;
 mod records;
+mod removed_tokens;
 mod rust_client;
 mod scopes;
 mod statement_ids;

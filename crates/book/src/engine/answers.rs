@@ -259,7 +259,9 @@ impl<R: Rows> Engine<R> {
     /// Another writer has taken the tip. Its next pause is short, so the wallet must not back off.
     pub(super) fn try_again_at_once(&mut self) {
         (self.setbacks.pauses, self.setbacks.not_before_ms) = (PAUSES.build(), 0);
-        self.setbacks.turn.note_other_writer(self.now_ms);
+        if self.standing() == Standing::Current {
+            self.setbacks.turn.note_other_writer(self.now_ms);
+        }
     }
 
     pub(super) fn pause(&mut self) {

@@ -58,7 +58,7 @@ impl<R: Rows> Engine<R> {
 
     /// The book has this link, which is not on its way from this wallet.
     pub(super) fn blame_link(&mut self, id: TransferId, body: &Body) {
-        if self.standing() == Standing::Current && !self.setbacks.dropped.contains(&id) {
+        if !self.setbacks.dropped.contains(&id) {
             self.try_again_at_once();
         }
         let refused = self.setbacks.suspicion.take().map(|it| it.pocket);

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::Engine;
-use super::lines::Line;
 use crate::flights::Purpose;
 use crate::*;
 
@@ -90,7 +89,7 @@ impl<R: Rows> Engine<R> {
         for key in std::mem::take(&mut self.tokens.abandoned) {
             match self.open.get(&key).map(|open| open.line) {
                 // That link can follow no newer change. It is only never signed again.
-                Some(Line::Signed) => _ = self.tokens.abandoned.insert(key),
+                Some(line) if line.is_signed() => _ = self.tokens.abandoned.insert(key),
                 Some(_) => self.decide(key, Err(Refusal::CatchingUp)),
                 None => {}
             }
