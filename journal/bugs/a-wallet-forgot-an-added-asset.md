@@ -4,7 +4,7 @@
 
 **Cause.** Later manifests lived only in memory, a missing unit was made up, and an asset was judged before its id was looked up. The known keys proved an edition only if no ledger was configured.
 
-**Fix.** The journal keeps the proven manifests, and earlier heads' units. The ledger's units fill in for a journal of 0.8.0. A report with no unit is `not_ready`. An unknown asset is a mistake only after the ledger or the own member has confirmed the manifest, and the id has been looked up. The known keys prove an edition whenever the ledger does not answer. The file is written in the background, as losing it only makes the wallet wait.
+**Fix.** The journal keeps the proven manifests, and earlier heads' units. The ledger's units fill in for a journal of 0.8.0. A report with no unit is `not_ready`. An unknown asset is a mistake only after the ledger or the own member has confirmed the manifest, and the id has been looked up. The known keys prove an edition that the own member shows, if the ledger does not answer. The file is written in the background, as losing it only makes the wallet wait.
 
 **Cost.** A new file in the journal, `manifests`. An order with a wrong asset waits for the ledger.
 

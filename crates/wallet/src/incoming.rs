@@ -185,7 +185,8 @@ impl<'a> Feed<'a> {
     pub fn places_in(&self, cursor: &str) -> Result<Places, ApiError> {
         let (plain, has_had_all) = self.asked().take_off(sealed::split(cursor).0)?;
         let mut places = Places::read(plain, self.service.core.members.head)?;
-        self.sealing.open(cursor, places.all_mut())?;
+        let opened = self.sealing.open(cursor, places.all_mut());
+        opened.map_err(|error| error.resuming_from(self.cursor(&places)))?;
         if !has_had_all && places.furthest() > places.start() {
             return Err(Asked::read_again(self.cursor(&Places::new(places.start(), []))));
         }

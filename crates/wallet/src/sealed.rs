@@ -6,8 +6,6 @@ use headwater_format::{Address, hash_of};
 use headwater_http::Seal;
 use headwater_store::Cursor;
 
-use crate::cursors::unreadable;
-
 const SEPARATOR: char = '~';
 
 /// For one reader of one account.
@@ -25,6 +23,12 @@ pub fn split(cursor: &str) -> (&str, Option<&str>) {
     cursor.split_once(SEPARATOR).map_or((cursor, None), |(plain, sealed)| (plain, Some(sealed)))
 }
 
+fn refusal() -> ApiError {
+    let message = "that cursor is from before a change of the account's key, or from an older \
+                   release: go on from `resume_from`, and skip the items that you have had";
+    ApiError::new(ErrorCode::Conflict, message)
+}
+
 impl Sealing {
     pub fn hides(&self) -> bool {
         self.plain_through.is_some()
@@ -38,25 +42,22 @@ impl Sealing {
         positions.iter().fold(plain, |text, at| format!("{text}{SEPARATOR}{:x}", seal.close(*at)))
     }
 
-    /// Gives `places`, which were read from the cursor's plain part, their positions.
+    /// Gives `places`, which were read from the cursor's plain part, their positions. If it fails, they
+    /// are at the starts of their snapshots, and the caller adds a `resume_from`.
     pub fn open(&self, cursor: &str, mut places: Vec<&mut Cursor>) -> Result<(), ApiError> {
         let (plain, Some(sealed)) = split(cursor) else {
             // Trying positions at will would show where the items stand.
             let is_made_up = |last| places.iter().any(|at| at.position > 0 && at.snapshot > last);
-            return if self.plain_through.is_some_and(is_made_up) {
-                Err(unreadable())
-            } else {
-                Ok(())
-            };
+            if !self.plain_through.is_some_and(is_made_up) {
+                return Ok(());
+            }
+            places.iter_mut().for_each(|at| at.position = 0);
+            return Err(refusal());
         };
         let seal = Seal { key: &self.key_for(plain), address: self.account };
         let open = |text| seal.open(u128::from_str_radix(text, 16).ok()?);
         let positions: Option<Vec<_>> = sealed.split(SEPARATOR).map(open).collect();
-        let positions = positions.filter(|all| all.len() == places.len()).ok_or_else(|| {
-            let message = "that cursor is from before the account's key was changed: go on from \
-                           `resume_from`, and skip the items that you have had";
-            ApiError::new(ErrorCode::Conflict, message).resuming_from(plain)
-        })?;
+        let positions = positions.filter(|all| all.len() == places.len()).ok_or_else(refusal)?;
         places.iter_mut().zip(positions).for_each(|(at, position)| at.position = position);
         Ok(())
     }

@@ -66,6 +66,8 @@ impl Service {
         let delivered = Delivered::read(&folder, &mut damage)?;
         delivered.upgrade(&by_name, contents.old_addresses.iter().copied())?;
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
+        let mut formers = signers.values().flat_map(|signer| &signer.formers);
+        formers.try_for_each(|former| sub_accounts.drop_all_tokens(*former))?;
         keys::remember(&folder, &by_name, &mut damage)?;
         if let Some(why) = learnt::recall(&folder, &verifier)? {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));

@@ -98,7 +98,7 @@ struct Known {
 /// The making of a token, or its removal.
 #[derive(Clone, Copy)]
 pub struct TokenChange {
-    address: Address,
+    pub address: Address,
     number: u64,
 }
 
@@ -198,6 +198,14 @@ impl SubAccounts {
 
     pub fn drop_token(&self, address: Address) -> Result<()> {
         self.set(address, SubAccount { is_dropped: true, ..self.get(address).unwrap_or_default() })
+    }
+
+    /// For an address that is a former one. No later change of a customer's token would reach these.
+    pub fn drop_all_tokens(&self, account: Address) -> Result<()> {
+        let mut subs = Vec::from_iter(self.known().of(account).cloned().unwrap_or_default());
+        subs.retain(|(_, sub)| sub.token.is_some());
+        subs.iter_mut().for_each(|(_, sub)| sub.is_dropped = true);
+        self.join(vec![Change { account, subs }])
     }
 
     /// The book has the change in that snapshot.

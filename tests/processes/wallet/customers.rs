@@ -77,7 +77,11 @@ async fn a_customer_learns_nothing_of_others_from_its_cursors_or_by_trying_ids()
     let rest = get(&format!("/v1/incoming?from={}", text(&shown))).await;
     assert_eq!(names(rest["payments"].as_array().unwrap()), ["second"]);
     let made_up = format!("/v1/incoming?from={}.1", rest["payments"][0]["snapshot"]);
-    assert_eq!(get(&made_up).await["error"]["code"], "bad_request");
+    let again = get(&made_up).await["error"]["resume_from"].clone();
+    assert_eq!(
+        get(&format!("/v1/incoming?from={}", text(&again))).await["payments"][0]["reference"],
+        "second"
+    );
 
     for id in ["a", "b"] {
         let order = json!({ "id": prefix.clone() + id, "to": firm.payee, "amount": "1", "until": 1_000_000 });
@@ -153,4 +157,18 @@ async fn a_change_of_token_that_was_not_answered_replaces_no_later_token() {
     assert_eq!(firm.pay("later", 1).await["status"], "saved");
     let reply = ask(&copy, &token, Method::GET, "/v1/balances", &Value::Null).await;
     assert!(reply["error"].is_null(), "{reply}");
+}
+
+#[tokio::test]
+async fn a_token_ends_for_good_once_its_address_is_a_former_one() {
+    let firm = Firm::start(FUNDS).await;
+    let (token, _) = customer(&firm).await;
+    let mut moved = firm.config.clone();
+    let key = firm.net.folder(member(1)).join("funds.key");
+    moved["accounts"]["desk"] = json!({ "key": key, "former": [firm.account] });
+    for config in [&moved, &firm.config] {
+        firm.restart_with(config).await;
+        let reply = ask(&firm, &token, Method::GET, "/v1/balances", &Value::Null).await;
+        assert_eq!(reply["error"]["code"], "unauthorized", "{reply}");
+    }
 }

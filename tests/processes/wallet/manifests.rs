@@ -92,3 +92,23 @@ async fn an_archive_verifies_without_a_manifest_that_never_came_into_force() {
     std::fs::write(net.root().join("archive/manifest.json"), text).unwrap();
     run(net.root(), &format!("archive verify archive {}", net.naming()));
 }
+
+#[tokio::test]
+async fn while_its_ledger_is_away_a_wallet_takes_no_amendment_from_another_firm() {
+    let net = Net::funded(spec(2)).await;
+    let (naming, ledger) = (net.naming(), net.plan().ledger_url());
+    let propose =
+        format!("amend propose next.json {naming} --ledger {ledger} --term min-deposit=5");
+    let fingerprint = run(net.root(), &propose)["fingerprint"].clone();
+    let approve = format!("amend approve next.json --fingerprint {}", text(&fingerprint));
+    for index in [0, 1] {
+        crate::amending::at(&net, index, &approve).unwrap();
+    }
+    net.wait_for_status(member(0), |it| it.edition == 1 && it.amendment.is_none()).await;
+    let away = headwater_ledger_net::LedgerClient::new(dead_url().await.as_str(), None).unwrap();
+    let wallet =
+        headwater_wallet::Verifier::new(net.plan().manifests[0].clone(), Some(away), false);
+    // Replaced keys could have signed just the same in a copy of the head.
+    assert!(wallet.follow_amendments(&net.client(member(0)).unwrap()).await.is_err());
+    assert_eq!(wallet.manifest().edition(), 0);
+}

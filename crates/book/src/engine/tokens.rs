@@ -111,7 +111,10 @@ impl<R: Rows> Engine<R> {
                 None => self.is_replaced(token)?,
             };
             verdicts.insert(token.key(), is_replaced);
-            if is_replaced {
+            // A series is one address's, so its token does not follow the account to another.
+            let from = self.open[&key].task.order.as_ref().map(|order| self.present(order.from));
+            let has_moved = from.is_some_and(|from| SeriesId::new(&from, token.number) != token);
+            if is_replaced || has_moved {
                 self.cancel(key);
             }
         }

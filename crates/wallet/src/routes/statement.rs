@@ -86,7 +86,8 @@ async fn statement(
     let mark = format!("-{:x}.{}-", tag(&address), unit.asset.0);
     let (from, balance) = plain.split_once(&mark).unwrap_or((plain, ""));
     let (mut from, is_marked) = (read_incoming(from, members.head)?, cursors::is_marked(from));
-    sealing.open(text, vec![&mut from])?;
+    // The cursor's balance would be wrong at the start of its snapshot.
+    sealing.open(text, vec![&mut from]).map_err(|error| error.resuming_from(from.snapshot))?;
     let mut balance = match balance {
         "" => (from <= Cursor::start_of(1)).then_some(0),
         text => Some(text.parse::<u64>().map_err(|_| cursors::unreadable())?.into()),

@@ -57,6 +57,9 @@ pub async fn refuse_replaced(
 async fn require_newest(service: &ServiceState, made: TokenChange) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     let is_newest = loop {
+        if service.name_of(made.address).is_none() {
+            break Ok(false);
+        }
         if !service.read_book(deadline.saturating_duration_since(Instant::now())).await? {
             break Err(Refusal::CatchingUp);
         }

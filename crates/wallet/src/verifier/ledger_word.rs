@@ -32,9 +32,10 @@ pub struct Knowledge {
 #[derive(Clone, Copy)]
 struct Word {
     height: u64,
-    /// Of the last question that was answered, and of the first that showed this height.
+    /// Of the last question that was answered.
     asked_at: Instant,
-    new_at: Instant,
+    /// When this height was new, if that is known.
+    new_at: Option<Instant>,
     good_for: Duration,
 }
 
@@ -50,15 +51,24 @@ pub struct LedgerWord {
 impl Knowledge {
     /// The tip's, unless the ledger has not been heard lately.
     pub fn height(&self) -> Option<u64> {
-        self.word.filter(|word| word.new_at.elapsed() < word.good_for).map(|word| word.height)
+        self.word
+            .filter(|word| word.new_at.is_some_and(|at| at.elapsed() < word.good_for))
+            .map(|word| word.height)
     }
 
     /// A gateway that has stopped repeats its last block, so only a new one renews the word.
-    fn hear(&mut self, asked_at: Instant, height: u64, block: Duration) {
+    /// The first that a process sees is as old as its own time says.
+    fn hear(&mut self, asked_at: Instant, height: u64, block: Duration, age: Option<Duration>) {
         let good_for = block.saturating_mul(GOOD_FOR_BLOCKS).max(GOOD_FOR_AT_LEAST);
-        self.word = Some(match self.word.filter(|last| last.height >= height) {
-            Some(last) => Word { asked_at, good_for, ..last },
-            None => Word { height, asked_at, new_at: asked_at, good_for },
+        self.word = Some(match self.word {
+            Some(last) if last.height >= height => Word { asked_at, good_for, ..last },
+            Some(_) => Word { height, asked_at, new_at: Some(asked_at), good_for },
+            None => Word {
+                height,
+                asked_at,
+                new_at: age.and_then(|age| asked_at.checked_sub(age)),
+                good_for,
+            },
         });
     }
 }
@@ -96,6 +106,10 @@ impl LedgerWord {
         let info = ledger.info().await?;
         let is_same = self.known.borrow().tip == Some(info.hash);
         let status = if is_same { None } else { ledger.head(self.head).await? };
+        let is_first = self.known.borrow().word.is_none();
+        let tip = if is_first { ledger.blocks(info.height).await.ok() } else { None };
+        let time_ms = tip.and_then(|blocks| Some(blocks.first()?.time_ms));
+        let age = time_ms.map(|ms| Duration::from_millis(crate::Time::now().0.saturating_sub(ms)));
         let lacks_units = self.known.borrow().issued.is_none();
         let issued = if lacks_units { ledger.units().await.ok() } else { None };
         self.known.send_modify(|known| {
@@ -103,8 +117,12 @@ impl LedgerWord {
             known.issued = issued.or(known.issued.take());
             if let Some(status) = status {
                 known.manifest.prove(&status.newest_manifest(), status.manifest.edition());
+                let own = known.manifest.trusted();
+                if !own.includes(&status.manifest) && !status.manifest.includes(own) {
+                    return known.word = None;
+                }
             }
-            known.hear(now, info.height, Duration::from_millis(info.config.block_ms));
+            known.hear(now, info.height, Duration::from_millis(info.config.block_ms), age);
         });
         Ok(())
     }
@@ -149,13 +167,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_gateway_that_repeats_its_last_block_confirms_nothing() {
         let manifest = Manifest::new(<_>::default(), <_>::default(), <_>::default(), Vec::new());
-        let (word, block) = (LedgerWord::new(manifest, None), Duration::from_secs(20));
-        let mut heights = Vec::new();
-        for height in [7, 7, 7, 6, 8] {
-            word.known.send_modify(|known| known.hear(Instant::now(), height, block));
-            heights.push(word.known.borrow().height());
-            tokio::time::sleep(3 * block).await;
+        let block = Duration::from_secs(20);
+        for (age, first) in [(Duration::ZERO, Some(7)), (30 * block, None)] {
+            let (word, mut heights) = (LedgerWord::new(manifest.clone(), None), Vec::new());
+            for height in [7, 7, 7, 6, 8] {
+                word.known
+                    .send_modify(|known| known.hear(Instant::now(), height, block, Some(age)));
+                heights.push(word.known.borrow().height());
+                tokio::time::sleep(3 * block).await;
+            }
+            assert_eq!(heights, [first, first, None, None, Some(8)]);
         }
-        assert_eq!(heights, [Some(7), Some(7), None, None, Some(8)]);
     }
 }

@@ -64,9 +64,11 @@ impl Verifier {
     /// Whether what this member shows can be from no replaced keys. A command that was given no
     /// ledger has its user's word for the manifest.
     pub(super) fn is_confirmed_for(&self, client: &Client) -> bool {
-        self.heard_height().is_some()
-            || !self.has_ledger()
-            || self.own_urls.lock().contains(&client.url())
+        self.heard_height().is_some() || self.needs_no_ledger(client)
+    }
+
+    fn needs_no_ledger(&self, client: &Client) -> bool {
+        !self.has_ledger() || self.own_urls.lock().contains(&client.url())
     }
 
     pub(super) async fn require_confirmed(&self, client: &Client) -> Result<()> {
@@ -82,6 +84,8 @@ impl Verifier {
             if self.word.is_renewed().await {
                 ensure!(is_known(), NOT_ON_LEDGER);
             } else {
+                // Replaced keys could sign an amendment too, and nothing would ever undo that.
+                ensure!(self.needs_no_ledger(client), UNCONFIRMED);
                 self.prove_by_keys(client, &shown).await?;
             }
         }
