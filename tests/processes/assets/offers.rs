@@ -189,6 +189,7 @@ async fn the_settlement_gives_open_offers_back_in_the_payout_the_list_and_statem
     assert_eq!(market.statement(&format!("{maker} --to {before}"))[1..], ["offered -100 0"]);
     let during = format!("{maker} --from {before} --to {after}");
     assert_eq!(market.statement(&during), ["returned 100 0"]);
-    let later = run(folder, &format!("statement {maker} --from {after} --out later.json {node}"));
+    let source = format!("{node} --ledger {}", market.net.plan().ledger_url());
+    let later = run(folder, &format!("statement {maker} --from {after} --out later.json {source}"));
     assert_eq!((text(&later["opening"]), &later["movements"]), ("1000000", &json!(0)));
 }

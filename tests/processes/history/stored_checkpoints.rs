@@ -32,6 +32,11 @@ async fn a_store_with_a_limit_on_age_pays_outside_owners_with_no_disk() {
     stores::exit_on(&pair.net, &last);
     fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
 
+    // With the limit lifted, it may also have stored old parts again.
+    let lists = files_in(&stored.join("checkpoints"), ".list");
+    let checkpoint = lists.iter().map(|path| &name(path)[..12]).max().unwrap();
+    let parts = files_in(&stored, ".part").into_iter();
+    parts.filter(|path| &name(path)[13..25] <= checkpoint).try_for_each(fs::remove_file).unwrap();
     // A stray old part, with a gap after it, is not needed and must not be in the way.
     fs::write(stored.join(format!("{0:012}-{0:012}-0-3-{0:016}.part", 1)), "old").unwrap();
     let ledger = format!("--ledger {}", pair.net.plan().ledger_url());

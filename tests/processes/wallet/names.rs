@@ -120,7 +120,7 @@ async fn a_statement_reaches_a_wallet_past_a_failing_address_and_shows_no_passwo
     let statement = |wallet: &str| {
         format!(
             "statement {} --url {} --token-file token --out s.csv --wallet {wallet} \
-             --wallet-token-file {}/token",
+             --manifest manifest.json --wallet-token-file {}/token",
             firm.account,
             firm.net.plan().member(member(0)).api_url(),
             firm.folder.path().display()

@@ -141,11 +141,9 @@ impl Firm {
         let mut command = Command::new(&self.binary);
         command.env_clear().args(["statement", &self.account.to_string(), "--sub-accounts"]);
         command.args(["--asset", &unit.code, "--url", member, "--token-file", token]);
-        command.args([
-            "--own-member",
-            "--manifest",
-            self.config["manifest"].as_str().unwrap_or(""),
-        ]);
+        let [manifest, ledger] =
+            ["manifest", "ledger"].map(|it| self.config[it].as_str().unwrap_or(""));
+        command.args(["--own-member", "--manifest", manifest, "--ledger", ledger]);
         command.args(["--wallet", &self.url.lock(), "--wallet-token-file", token]);
         command
     }
