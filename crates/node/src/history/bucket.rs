@@ -87,7 +87,7 @@ fn s3(config: &S3Config) -> Result<Kind> {
     ensure!(is_name(&config.bucket), "`history.s3.bucket` is not a bucket's name");
     ensure!(is_name(&config.region) && is_name(id), "`history.s3` has a bad region or key id");
     let store = AmazonS3Builder::new()
-        .with_endpoint(config.endpoint.to_string())
+        .with_endpoint(config.endpoint.join("").expose_secret())
         .with_allow_http(true)
         .with_bucket_name(&config.bucket)
         .with_region(&config.region)
@@ -98,10 +98,10 @@ fn s3(config: &S3Config) -> Result<Kind> {
         // A bucket with Object Lock takes no upload without one.
         .with_checksum_algorithm(Checksum::SHA256)
         .with_http_connector(Connector(client.clone()));
-    let bucket = config.endpoint.join(&format!("/{}", config.bucket)).to_string();
+    let bucket = config.endpoint.join(&format!("/{}", config.bucket));
     let lister = S3Lister {
         client,
-        bucket: bucket.parse().context("`history.s3.endpoint`")?,
+        bucket: bucket.expose_secret().parse().context("`history.s3.endpoint`")?,
         region: config.region.clone(),
         credential: AwsCredential { key_id: id.into(), secret_key: secret.into(), token: None },
     };
