@@ -146,6 +146,7 @@ The entries before the book describe the wallet of earlier releases, and why it 
 - [The wallet's book](decisions/the-wallets-book.md)
 - [The wallet service on a book](decisions/the-wallet-on-a-book.md)
 - [A faster wallet](decisions/a-faster-wallet.md)
+- [One type for the manifests that a process knows](decisions/one-known-manifest.md)
 
 ### Trading and changing a head
 
@@ -245,6 +246,19 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A restarted node closed before it could save](bugs/restart-closes-before-a-lease.md)
 - [A stopped node left a kit that lacked saved snapshots](bugs/old-kit-after-a-stop.md)
 - [`exit` could close a head without `--yes`](bugs/exit-closes-unconfirmed.md)
+- [A release that crashed a moment after its start left no guard](bugs/a-late-crash-left-no-guard.md)
+- [A poll stayed at a failed gateway](bugs/a-poll-stayed-at-a-failed-gateway.md)
+- [A staged program died with the data disk](bugs/a-staged-program-died-with-the-data-disk.md)
+- [A stop was lost in the switch](bugs/a-stop-was-lost-in-the-switch.md)
+- [Under its systemd unit, a watchtower lost its token with its disk](bugs/a-watchtowers-unit-lost-its-token.md)
+- [A yes to a program that could not start](bugs/a-yes-to-a-program-that-could-not-start.md)
+- [`close --yes` closed a restored node on its old snapshot](bugs/an-order-closed-a-restored-node.md)
+- [An outage of the ledger's offers closed a healthy head](bugs/an-outage-of-offers-closed-the-head.md)
+- [Former keys' high number outranked a whole log](bugs/certificates-compared-by-number.md)
+- [A restored node closed before it had heard its watchtower](bugs/closed-before-hearing-the-watchtower.md)
+- [A restored node took former members for every peer, and closed](bugs/former-members-counted-as-every-peer.md)
+- [Processes that missed the switch for good](bugs/processes-that-missed-the-switch.md)
+- [The early guard had only the replaced fuel key](bugs/the-early-guard-had-the-replaced-fuel-key.md)
 
 ### Disks that fail or hang
 
@@ -285,6 +299,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [`exit` waited for ever on a hung folder](bugs/exit-waited-for-a-hung-folder.md)
 - [A passing error at load deleted sound checkpoints](bugs/passing-error-deletes-state.md)
 - [A watchtower on a hung disk said that it was ready](bugs/watchtower-ready-on-a-hung-disk.md)
+- [Each power cut left a `lease.kept-N`](bugs/a-power-cut-left-a-kept-lease.md)
+- [A node that waited for its disk had no API](bugs/no-api-while-a-start-waits.md)
+- [A read error passed for a missing file](bugs/read-errors-passed-for-missing-files.md)
+- [Any read error stopped the ledger, and few were mended](bugs/read-errors-stopped-the-ledger.md)
+- [The ledger believed a cache that did not fit its journal](bugs/the-ledger-believed-its-cache.md)
 
 ### Answers about a transfer
 
@@ -324,6 +343,15 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A leader with no path to a distant peer never handed over](bugs/cut-leader-never-handed-over.md)
 - [The last node of a group stayed `closing` if it lacked a round](bugs/last-node-never-settled.md)
 - [The last follower never sent the `Settle` of an agreed end](bugs/follower-never-settled-an-agreed-end.md)
+- [A deposed leader refused an account's new key](bugs/a-deposed-leader-refused-a-new-key.md)
+- [A follower mixed two views of the settlement](bugs/a-follower-mixed-two-views-of-the-settlement.md)
+- [A group's time-outs were fixed](bugs/a-groups-time-outs-were-fixed.md)
+- [A leader whose links kept breaking stayed](bugs/a-leader-with-breaking-links-stayed.md)
+- [A peer's number ended a follower](bugs/a-peers-number-ended-a-follower.md)
+- [A group had no leader after a settlement below its best certificate](bugs/a-settled-group-had-no-leader.md)
+- [A leader with a thin link to one peer stays](bugs/a-thin-link-to-one-peer.md)
+- [A group approved although two nodes lacked the new fuel key](bugs/mates-lacked-the-new-fuel-key.md)
+- [Orders at a deposed leader](bugs/orders-at-a-deposed-leader.md)
 
 ### History and catching up
 
@@ -363,6 +391,16 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A wiped member was never repaired](bugs/catch-up-reply-too-large.md)
 - [A look-up in the object store waited for peers](bugs/stored-lookup-needed-a-peer.md)
 - [Feeds went past the snapshot that the head had settled on](bugs/history-past-the-final-snapshot.md)
+- [A failing chore starved the others](bugs/a-failing-chore-starved-the-others.md)
+- [A gateway's page made history gone](bugs/a-gateways-page-made-history-gone.md)
+- [A joiner's new store was refused](bugs/a-joiners-store-was-refused.md)
+- [One lost volume stopped all later ones](bugs/a-lost-volume-stopped-later-ones.md)
+- [One refused page restarted a whole listing](bugs/a-refused-page-restarted-a-listing.md)
+- [A store with `keep_days` could not pay outside owners](bugs/a-store-with-no-first-rounds.md)
+- [One unreadable object stopped the repair of all later ones](bugs/an-unreadable-object-stopped-repairs.md)
+- [A kept balance could be read from two indexes](bugs/kept-balance-from-two-indexes.md)
+- [Old history filled the disk while the store was away](bugs/old-history-filled-the-disk.md)
+- [The object store's client stayed at a failed gateway](bugs/the-store-stayed-at-a-failed-gateway.md)
 
 ### Amendments and trades
 
@@ -370,6 +408,21 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A joiner said `saved` while the others could still undo it](bugs/a-joiner-vouched-too-early.md)
 - [Offers after the settlement](bugs/offers-after-the-settlement.md)
 - [One member made up a later manifest](bugs/a-made-up-manifest.md)
+- [A backup brought back an approval that was taken back](bugs/a-backup-brought-back-an-approval.md)
+- [One busy round of another asset stopped a wallet's feed for good](bugs/a-full-page-stopped-the-feed.md)
+- [A joiner could not exit with its own kit or folder](bugs/a-joiner-could-not-exit.md)
+- [A joiner's late `rekey` closed the head](bugs/a-joiners-late-rekey.md)
+- [A joiner's watchtower that is not ready closes the head](bugs/a-joiners-watchtower-lacked-fuel.md)
+- [A feed or webhook that fell behind never caught up](bugs/a-late-feed-never-caught-up.md)
+- [A firm that has left cannot read its own history](bugs/a-leaver-cannot-read-its-history.md)
+- [A leaver was let go with a deposit, a list or a transfer under way](bugs/a-leaver-left-money-behind.md)
+- [A leaver vouched for snapshots, and readiness ignored amendments](bugs/a-leaver-still-answered.md)
+- [A node or watchtower kept a dropped proposal](bugs/a-node-kept-a-dropped-proposal.md)
+- [A higher fee that was never agreed stopped withdrawals](bugs/a-withdrawn-fee-took-the-fuel.md)
+- [An amendment took keys that serve another head](bugs/an-amendment-took-another-heads-keys.md)
+- [Fuel was judged by only one of two dispute fees](bugs/fuel-judged-by-one-fee.md)
+- [Nobody can fetch from a leaver after the turn](bugs/nobody-fetches-from-a-leaver.md)
+- [Version 1 receipts and a store's archive failed after an amendment](bugs/old-papers-after-an-amendment.md)
 
 ### Changes of an account's key
 
@@ -399,6 +452,10 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [An upgrade dropped a former address from the feed](bugs/an-upgrade-dropped-a-former-from-the-feed.md)
 - [Unpaid ids were kept from the next head](bugs/ids-that-the-old-key-had-taken.md)
 - [`send` swept to an address that had spent](bugs/sending-a-sweep-to-a-used-address.md)
+- [A pair's hand-over paid rescued money to a stolen owner key](bugs/a-hand-over-paid-a-stolen-owner.md)
+- [A replaced key spends in the next head, and on the main ledger](bugs/a-replaced-key-came-back.md)
+- [A stolen key's money could not all be rescued](bugs/a-stolen-keys-money-could-not-all-be-rescued.md)
+- [An old record passed for a change of key](bugs/an-old-record-passed-for-the-present.md)
 
 ### The wallet and its ids
 
@@ -431,6 +488,40 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [`withdraw --id` failed at a cut-off node in every rerun](bugs/a-rerun-at-a-cut-off-node.md)
 - [The list skipped ids that failed after the settlement](bugs/listing-ids-after-the-settlement.md)
 - [One account's withdrawals held up every account's endings](bugs/endings-wait-by-account.md)
+- [A paid id read `pending` at a restored or new journal](bugs/a-backup-brought-its-seal.md)
+- [Cursors and webhooks never got what they had passed](bugs/a-cursor-passed-what-was-asked-later.md)
+- [A customer's token saw more than its own](bugs/a-customer-saw-too-much.md)
+- [One failed write ended all customers' tokens, and a torn end was called harmless](bugs/a-failed-write-ended-all-tokens.md)
+- [A false listing moved other customers' money](bugs/a-false-listing-moved-other-customers-money.md)
+- [A withdrawal of another chain reads `final` behind a gap](bugs/a-gap-hides-another-chain.md)
+- [A gap in history was passed over, or put too much in doubt](bugs/a-gap-lost-its-place.md)
+- [A reused address's feed left entries out in silence](bugs/a-large-late-sweep.md)
+- [A limited token could make itself a wider one](bugs/a-limited-token-made-a-wider-one.md)
+- [A member set a wallet's height, and made it disown its cursors](bugs/a-member-set-the-wallets-present.md)
+- [A withdrawal behind a payment stopped the wallet, and statements lacked ids](bugs/a-position-inside-a-snapshot.md)
+- [A restore in place passes the seal](bugs/a-restore-in-place-passes-the-seal.md)
+- [A thief could change a final status](bugs/a-thief-could-change-a-final-status.md)
+- [A thief's note barred wallets and commands](bugs/a-thiefs-note-barred-wallets-and-commands.md)
+- [A thief's note made an address the firm's](bugs/a-thiefs-note-made-an-address-the-firms.md)
+- [After a change of address, a customer's token could not be taken away](bugs/a-token-outlived-its-address.md)
+- [A restarted wallet forgot an added asset](bugs/a-wallet-forgot-an-added-asset.md)
+- [A whole batch was half paid by a pair](bugs/a-whole-batch-was-half-paid-by-a-pair.md)
+- [An accepted offer read `declined`](bugs/an-accepted-offer-read-declined.md)
+- [An ended order stopped a start](bugs/an-ended-order-stopped-a-start.md)
+- [A revoked token paid, and an old request killed a new token](bugs/an-order-outlived-its-token.md)
+- [An order outlives a token of the file](bugs/an-order-outlives-a-token-of-the-file.md)
+- [A deposit of a round that was never saved was posted as income](bugs/an-unsaved-deposit-was-income.md)
+- [Balances moved twice](bugs/balances-moved-twice.md)
+- [With no ledger, a wallet believed keys that had been replaced](bugs/former-keys-and-no-ledger.md)
+- [Ids that a move left behind](bugs/ids-that-a-move-left-behind.md)
+- [Income that nobody had seen came back as a sweep](bugs/income-came-back-as-a-sweep.md)
+- [Many entries froze a wallet](bugs/many-entries-froze-a-wallet.md)
+- [The hold `no_ledger` has two faults of its own](bugs/no-ledger-holds-too-much.md)
+- [One customer's token took the wallet's memory, or held up its webhook](bugs/one-customer-took-the-wallet.md)
+- [Orders from just after the settlement](bugs/orders-around-the-settlement.md)
+- [Orders held the wrong money](bugs/orders-held-the-wrong-money.md)
+- [Resends drained a token's rate](bugs/resends-drained-a-tokens-rate.md)
+- [Some orders never got a turn](bugs/some-orders-never-got-a-turn.md)
 
 ### Deposits and withdrawals
 
@@ -454,6 +545,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A deposit was prepared from another head's address](bugs/deposit-prepared-for-another-head.md)
 - [A withdrawal was final with no number](bugs/a-withdrawals-number-at-an-unlisted-address.md)
 - [Final withdrawals and refunded deposits were shown as under way](bugs/money-shown-as-under-way.md)
+- [Rounds went by a height of the ledger that had long passed](bugs/an-old-height-decided.md)
+- [An unpaid list keeps later withdrawals from `final`](bugs/an-unpaid-list-hides-later-payouts.md)
+- [A second `claim --lists` ended before the payout was final](bugs/claimed-lists-were-not-final.md)
 
 ### Commands, clients and statements
 
@@ -485,6 +579,20 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Commands exited 0 when their result was lost](bugs/lost-result-exits-0.md)
 - [`--timeout` did not cover a command's first request](bugs/a-commands-first-request.md)
 - [A resent batch never got past its rate limit](bugs/resent-batches-and-rate-limits.md)
+- [A closed pipe made a payment twice](bugs/a-closed-pipe-ended-a-payment.md)
+- [A false list had a plain transfer spend another address's money](bugs/a-false-list-under-a-plain-transfer.md)
+- [A false rejection made one `pay` pay ten times](bugs/a-false-rejection-paid-again.md)
+- [A forked Python worker read another's reply](bugs/a-fork-shared-connections.md)
+- [With no manifest, the member chose the decimals](bugs/a-member-chose-the-head.md)
+- [A receipt showed a release as a payment](bugs/a-receipt-showed-a-release-as-a-payment.md)
+- [Statements and archives took a member's word](bugs/a-settlement-on-a-members-word.md)
+- [Smaller slips of the clients and commands](bugs/clients-said-what-they-did-not-know.md)
+- [Clients and wallets stayed at a bad node or connection](bugs/clients-stayed-at-a-bad-node.md)
+- [Doubtful rows of a payment file were paid](bugs/doubtful-rows-were-paid.md)
+- [camt.053 gave a line two names, and two statements one](bugs/names-in-camt-053.md)
+- [A statement took its payment ids from another head](bugs/payment-ids-from-another-head.md)
+- [Statements lacked the payout, so a moved balance counted twice](bugs/statements-lacked-the-payout.md)
+- [What statements still get wrong](bugs/what-statements-still-get-wrong.md)
 
 ### Status, limits and connections
 
@@ -519,6 +627,19 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Some routes took unknown query parameters](bugs/stray-query-parameters.md)
 - [A frozen leader was shown beside its successor](bugs/two-leaders-in-a-status.md)
 - [A stall named nobody](bugs/useless-hold-names-nobody.md)
+- [A gateway's key in a URL's path was shown](bugs/a-key-in-a-urls-path.md)
+- [An order whose reply was late was sent twice](bugs/a-late-order-was-sent-twice.md)
+- [One read that needed no peer closed an idle head](bugs/a-saved-balance-closed-the-head.md)
+- [A look-up by tag held the ledger's lock](bugs/a-tag-held-the-ledgers-lock.md)
+- [Back undid "Forget token"](bugs/back-undid-forget-token.md)
+- [The page's big figures counted only the coin](bugs/big-figures-counted-only-the-coin.md)
+- [Listing an owner's offers stalled the head](bugs/listing-an-owners-offers-stalled-the-head.md)
+- [The pages hid a stale close](bugs/pages-hid-a-stale-close.md)
+- [The pages of leavers and joiners were false](bugs/pages-of-leavers-and-joiners.md)
+- [Resends of pending transfers locked others out](bugs/resends-took-every-seat.md)
+- [Reading the supply kept offers out of the ledger](bugs/the-supply-kept-offers-out.md)
+- [Some troubles were easy to miss, and the overview could not read 0.7.0](bugs/troubles-that-were-easy-to-miss.md)
+- [One head's waiting `Amend`s froze the ledger](bugs/waiting-amends-froze-the-ledger.md)
 
 ### Tests and docs that were wrong
 
@@ -530,3 +651,4 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Three checks excused `unknown` after `pending` too readily](bugs/checks-of-unknown-after-pending.md)
 - [The simulator's operator missed two refuellings](bugs/the-simulators-operator-missed-two-refuellings.md)
 - [The audit let a rival pair go with no winner](bugs/rivals-with-no-winner.md)
+- [Two browser tests failed now and then](bugs/two-browser-tests-that-failed-now-and-then.md)

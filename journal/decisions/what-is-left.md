@@ -4,13 +4,44 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ## Correctness first
 
-No loss or wrong answer that we can reproduce is open. These are the weak places.
+[The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix for 0.9.0 found new bugs or another route, so expect more.
+
+### Fixes that no tester has tried
+
+Groups' time-outs and orders, clients' fail-over, the pages, history's chores, read errors, payment files, settlements and statements on a member's word, ids across a move, `whole` batches and turns,
+and each fix of a tester's find in an earlier fix. The book's rules for false listings and thieves' notes met only the scripts that first showed them.
+
+### Checks that ask too little
+
+Most new tests were written with their fixes, and were not run without them.
+
+| Check | What it can hide |
+|---|---|
+| The simulator, the checker and the bench order each close with `least_snapshot` 0. | A plain close that is wrongly refused. |
+| `endpoints` and `towers_word` no longer assert "certified, but not held". | A hold with no lease. |
+| The wallets' simulator accepts no balance for over 130 entries, and `saved` for a thief's copy at a journal that has had a gap. It still imitates the verifier. | Wrong balances and endings. |
+| Three tests of a wallet with no ledger now use an `own` member. | Another firm's lies in an outage. |
+| `an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one` also passes on 0.8.0. | Its own bug. |
+| No test covers freeing a full disk, telling a linked node of a switch, a wallet behind a balancer, a new account's tokens, or a real 0.8.0 folder from the middle of an amendment or a close. | Those fixes being undone. |
+| Checks that 0.8.0 loosened are not all restored: `--former` and `--since` on processes, late addresses in feeds, the simulator's excuse for pending links, `rivals.rs`, and `failed-seeds.txt`. | Ids paid twice, skipped income, and stalls. |
+
+### Leads, from reading only
+
+| Part | Lead |
+|---|---|
+| Closes | A node or watchtower believes a later edition in a kit in its own folder. A forged high number on an empty disk makes `least_to_publish` huge. A proposal to end cannot be taken back. |
+| Amendments | Two that are approved before either is announced can share a key. A watchtower never learns a proposed fee. `HeadwaterHalted` pages for a firm that has left. |
+| Tokens | With several URLs, a slow copy of `issue_token` or `revoke_token` can follow a later call. |
+| Wallets | A thief with both keys may lengthen a former address's feed. A liar that shows a gone offer keeps its order waiting. `own_urls` is filled only at the start. Journals of 0.6.0 list strangers as former addresses. |
+| Commands | `withdraw` with no id takes `final` on the member's word, as `statement` does the horizon. An old `rekey` file can pass at a liar. |
+| Moves | A head that got only empty balances counts as void. A stranger who pays the carrier may confuse arrears. `init --after` can miss a replaced key if it has no archive. |
+| Readers | The wallet's journal uses `Path::exists`, and `Volume::read` drops errors. Records that a follower copies become defaults if they do not decode. |
+| The ledger | A view walks all of a head's open deposits, and a look-up by tag the queue, under the lock. Damage in old records of the journal is found only at a rebuild. |
+
+### Older weak places
 
 | Weak place | Details |
 |---|---|
-| The wallets' simulator now has a bolder thief. Its last long sweep failed in 2 of 50,000 seeds. Both are fixed and 16,000 new seeds pass, but more faults may remain. | [allowances-that-hid-faults](../bugs/allowances-that-hid-faults.md) |
-| Where two endings compete, the simulator now lets a wallet say `stopped`, even if it has all history. | [A wallet's book](../../docs/book.md) |
-| `wallet move` believes that it has the last head's data, and that programs have read their feeds. An account that is added to the file afterwards is taken to be new. Each tester who tried this command found a new slip. | [a-successor](a-successor.md) |
 | A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. It leaves none quickly if the whole group has one DNS name. | [a-slow-leader](a-slow-leader.md) |
 | A leader whose thin link delays only some peers does not hand over. | [a-slow-leader](a-slow-leader.md) |
 | Ledger snapshots, volume labels, wallets' tables, groups' trailers, S3 listings and `Found::Packed` have no fuzz target. | [Testing](../../docs/testing.md) |
@@ -18,7 +49,7 @@ No loss or wrong answer that we can reproduce is open. These are the weak places
 
 ## Speed
 
-The last work before the release was meant to be on these. None was done, because testers kept finding wrong answers, and those come first.
+None of this is done, because testers kept finding wrong answers, and those come first.
 
 | Work | What is missing | Details |
 |---|---|---|

@@ -179,4 +179,16 @@ mod tests {
             assert_eq!(heights, [first, first, None, None, Some(8)]);
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a gateway that lags confirms replaced keys")]
+    async fn a_gateway_that_moves_far_behind_the_ledger_confirms_nothing() {
+        let manifest = Manifest::new(<_>::default(), <_>::default(), <_>::default(), Vec::new());
+        let (word, block) = (LedgerWord::new(manifest, None), Duration::from_secs(20));
+        for height in [7, 8] {
+            word.known.send_modify(|it| it.hear(Instant::now(), height, block, Some(30 * block)));
+        }
+        let height = word.known.borrow().height();
+        assert_eq!(height, None, "known issue: a gateway that lags confirms replaced keys");
+    }
 }
