@@ -49,7 +49,7 @@ pub async fn cannot_make_up_history(net: &Net, paid: TransferId) {
 
     liar.tell(Lie::ForgesExcerpts(Box::new(forged.clone())));
     let (payee, from) = (net.address(member(1)), snapshot - 1);
-    let source = format!("--url {} --ledger {}", liar.url, net.plan().ledger_url());
+    let source = format!("--own-member --url {} --ledger {}", liar.url, net.plan().ledger_url());
     let statement = format!("statement {payee} --from {from} --token-file token {source}");
     let at = net.folder(member(0));
     let refused = move || assert_fails(&at, &statement, "does not lead to");
