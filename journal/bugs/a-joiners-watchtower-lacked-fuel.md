@@ -10,4 +10,4 @@
 
 **Cost.** The head closes, and no money is lost.
 
-**Tests.** `nobody_approves_a_joiner_whose_watchtower_is_not_ready` is expected to fail.
+**Tests.** None yet.

@@ -10,4 +10,4 @@
 
 **Cost.** A leaver must save its records before it approves.
 
-**Tests.** `a_firm_that_has_left_still_shows_a_snapshot_that_it_signed` is expected to fail.
+**Tests.** None yet.

@@ -10,4 +10,4 @@
 
 **Cost.** The operator needs the new command, and may have to order the close.
 
-**Tests.** `the_command_of_release_0_8_can_read_every_hold` and `a_group_closes_if_only_a_node_that_cannot_lead_has_a_lease` are expected to fail.
+**Tests.** None yet.

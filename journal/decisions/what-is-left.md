@@ -20,6 +20,8 @@ Most new tests were written with their fixes, and were not run without them.
 | The simulator, the checker and the bench order each close with `least_snapshot` 0. | A plain close that is wrongly refused. |
 | `endpoints` and `towers_word` no longer assert "certified, but not held". | A hold with no lease. |
 | The wallets' simulator accepts no balance for over 130 entries, and `saved` for a thief's copy at a journal that has had a gap. It still imitates the verifier. | Wrong balances and endings. |
+| That simulator trusts the engine's date for orders after a settlement, allows `Settled` for any undated cancellation, and lets any earlier batch excuse `insufficient_funds`. | Orders that stay pending, or fail wrongly. |
+| The test of `rekey --book` moves no paid account to another wallet's book. | An id paid twice. |
 | Three tests of a wallet with no ledger now use an `own` member. | Another firm's lies in an outage. |
 | `an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one` also passes on 0.8.0. | Its own bug. |
 | No test covers freeing a full disk, telling a linked node of a switch, a wallet behind a balancer, a new account's tokens, or a real 0.8.0 folder from the middle of an amendment or a close. | Those fixes being undone. |

@@ -28,7 +28,7 @@ use crate::timing::{AUDITION_AGAIN_US, AUDITION_US, LAG_PERIOD_US, LAG_PING_US, 
 /// One hiccup spoils two periods at most.
 const LAGGING_PERIODS: u32 = 3;
 /// Sockets take megabytes at once, and then nothing while a full link sends those. So what a leader
-/// sends is measured over this many.
+/// sends and gets is measured over this many.
 const SENDING_PERIODS: u64 = 10;
 /// A follower must manage this many times the leader's work, with this fraction of its wait.
 const WORK_FACTOR: u64 = 2;
@@ -111,8 +111,8 @@ pub(crate) struct Lag {
     pings: u64,
     waited_us: u64,
     streak: Option<Streak>,
-    /// What it had sent at the end of each of the last periods, and when that was.
-    sent: VecDeque<(u64, u64)>,
+    /// What it had used at the end of each of the last periods, and when that was.
+    recent: VecDeque<(Usage, u64)>,
     /// The last audition, when it began, and the wait that it has to beat.
     asked: Option<(Work, u64, u64)>,
 }
@@ -165,24 +165,30 @@ impl Lag {
 
     /// Returns what a follower should now try to do.
     pub fn on_used(&mut self, now: Usage, now_us: u64) -> Option<Work> {
-        self.sent.push_back((now.sent_bytes, now_us));
-        self.sent.retain(|(_, at_us)| now_us <= at_us + SENDING_PERIODS * LAG_PERIOD_US);
+        self.recent.push_back((now, now_us));
+        self.recent.retain(|(_, at_us)| now_us <= at_us + SENDING_PERIODS * LAG_PERIOD_US);
         let (then, then_us) = *self.streak.as_mut()?.used.get_or_insert((now, now_us));
         let streak = self.streak.take_if(|it| it.periods >= LAGGING_PERIODS && then_us < now_us)?;
         let scaled = |of: fn(&Usage) -> u64| {
             of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US / (now_us - then_us)
         };
-        let (sent_bytes, since_us) = self.sent[0];
-        let lately = now.sent_bytes.saturating_sub(sent_bytes) * WORK_FACTOR * AUDITION_US
-            / (now_us - since_us).max(1);
+        let (earlier, since_us) = self.recent[0];
+        let traffic = |of: fn(&Usage) -> u64| {
+            let lately = of(&now).saturating_sub(of(&earlier)) * WORK_FACTOR * AUDITION_US;
+            scaled(of).max(lately / (now_us - since_us).max(1))
+        };
         let queued_us = now.queued_us.saturating_sub(then.queued_us);
         // On a crowded core, a thread that spins gets more than one that sleeps, and is no better off.
         let is_crowded = 100 * queued_us > CROWDED_PERCENT * (now_us - then_us);
         let least_us = if is_crowded { AUDITION_US * CORE_PERCENT / 100 } else { 0 };
         let work = Work {
             processor_us: scaled(|it| it.processor_us).max(least_us),
-            bytes: scaled(|it| it.sent_bytes).max(lately),
-            received_bytes: if streak.is_toward_peers { scaled(|it| it.received_bytes) } else { 0 },
+            bytes: traffic(|it| it.sent_bytes),
+            received_bytes: if streak.is_toward_peers {
+                traffic(|it| it.received_bytes)
+            } else {
+                0
+            },
             is_toward_peers: streak.is_toward_peers,
         };
         let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US && work.is_in_bounds();
@@ -190,7 +196,7 @@ impl Lag {
         let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
             now_us < at_us + AUDITION_AGAIN_US
                 && last.bytes <= WORK_FACTOR * work.bytes
-                && last.received_bytes <= WORK_FACTOR * scaled(|it| it.received_bytes)
+                && last.received_bytes <= WORK_FACTOR * traffic(|it| it.received_bytes)
                 && last.processor_us <= WORK_FACTOR * work.processor_us
         });
         (is_possible && !is_repeat).then(|| self.asked.insert((work, now_us, streak.wait_us)).0)

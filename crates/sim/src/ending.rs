@@ -173,7 +173,7 @@ impl World {
         if self.heads[head].model.last_saved().entries.is_empty() {
             self.fund();
         }
-        let seats = self.all_machines(head);
+        let (seats, mut may_fund) = (self.all_machines(head), true);
         for node in seats.into_iter().filter(|node| !self.nodes[*node].lies).collect::<Vec<_>>() {
             loop {
                 let outcome = self.pay(node, 4)?;
@@ -191,6 +191,14 @@ impl World {
                     return Ok(());
                 }
                 if self.now_us() > limit_us && self.refuel(head, &mut paid)? {
+                    limit_us = self.now_us() + patience_us;
+                }
+                // A withdrawal that was pending may have taken the last coin, so that nothing was sent.
+                if self.now_us() > limit_us
+                    && self.wallets(head).any_coin().is_none()
+                    && std::mem::take(&mut may_fund)
+                {
+                    self.fund();
                     limit_us = self.now_us() + patience_us;
                 }
                 if self.now_us() > limit_us {

@@ -1,6 +1,8 @@
 //! Callers store cursors, and may come back with one in the next head, where it would skip much. So
 //! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
 
+// The fuzzer takes this file by its path, and would look for the module beside it.
+#[path = "cursors/asked.rs"]
 mod asked;
 
 use headwater_book::{IdHash, Place};

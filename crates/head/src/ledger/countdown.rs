@@ -220,8 +220,8 @@ impl Countdown {
             outage.new_leased_blocks = 0;
         }
         if !was_leased && (has_jumped || is_back) {
-            // The lease may come a moment after the jump, which is no second outage.
-            if has_jumped || outage.spared_to_height <= tip {
+            // Only an outage that hid blocks may have left peers waiting to reconnect.
+            if has_jumped {
                 outage.spared_until_us = out.now_us() + RECONNECT_US;
             }
             outage.spared_to_height = tip + LEASE_BLOCKS;

@@ -112,11 +112,19 @@ fn every_node_rejects_what_was_pending_at_the_settlement_though_old_history_is_g
         world.ask(GROUP, Request::Close);
         world.await_payouts(0)?;
         world.run_blocks(30)?;
-        for node in nodes {
+        let ask = |world: &mut World, node| {
             let reply = world.reply_to(node, Request::Lookup { id: payment.id() })?;
             assert_eq!(reply, Some(Reply::Lookup(Answer::Rejected(Rejection::Settled))));
+            Ok(())
+        };
+        nodes.into_iter().try_for_each(|node| ask(&mut world, node))?;
+        // A follower knows it with no leader too.
+        let (leader, [third, last]) = roles(&world);
+        for node in [leader, third] {
+            world.inject(Fault::Crash { node, loses_power: false })?;
         }
-        Ok(())
+        world.run_blocks(4)?;
+        ask(&mut world, last)
     });
 }
 

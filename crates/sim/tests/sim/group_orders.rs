@@ -11,11 +11,37 @@ use crate::script::Script;
 
 fn amending() -> Verdict<(World, usize, [usize; 2], Request)> {
     let (world, leader, followers) = grouped(Setup { amends: true, ..setup() })?;
+    Ok(with_approval(world, leader, followers))
+}
+
+/// A member that was ever paid a deposit has a record of its approvals, which hides two rules.
+fn amending_with_no_deposit() -> Verdict<(World, usize, [usize; 2], Request)> {
+    let mut world = World::new(Setup { amends: true, ..setup() }, 1)?;
+    world.run_blocks(15)?;
+    let (leader, followers) = roles(&world);
+    Ok(with_approval(world, leader, followers))
+}
+
+fn with_approval(
+    world: World,
+    leader: usize,
+    followers: [usize; 2],
+) -> (World, usize, [usize; 2], Request) {
     let mut manifest = world.heads[0].cast.manifest.amended();
     manifest.terms.checkpoint_transfers += 20;
     let (most_owned, despite) = Default::default();
     let approve = Request::Approve(Some(Box::new(Approval { manifest, most_owned, despite })));
-    Ok((world, leader, followers, approve))
+    (world, leader, followers, approve)
+}
+
+fn wait_for_successor(world: &mut World, old: usize) -> Verdict {
+    for _ in 0..10_000 {
+        if world.leader_of(GROUP).is_some_and(|leader| leader != old) {
+            return world.run_us(5_000);
+        }
+        world.run_us(1_000)?;
+    }
+    panic!("no other node leads");
 }
 
 fn order_at_peers(world: &mut World, order: &Request) -> Verdict {
@@ -47,7 +73,7 @@ fn no_seal_carries_an_order_before_a_majority_has_it() {
 }
 
 fn an_uncommitted_order_stays_lost(is_end: bool) -> Verdict {
-    let (mut world, old, followers, approve) = amending()?;
+    let (mut world, old, followers, approve) = amending_with_no_deposit()?;
     let order = if is_end { Request::End } else { approve };
     // The cut comes once the term is confirmed, and before the entry arrives.
     world.ask(old, order.clone());
@@ -55,7 +81,7 @@ fn an_uncommitted_order_stays_lost(is_end: bool) -> Verdict {
         world.run_us(10)?;
     }
     cut_off(&mut world, old, &followers)?;
-    wait_us(&mut world, 0)?;
+    wait_for_successor(&mut world, old)?;
     world.restart(old)?;
     world.heal_all()?;
     world.require_level_groups(0)?;
@@ -78,12 +104,12 @@ fn an_order_that_was_never_committed_does_not_come_back_with_its_leader() {
 #[test]
 fn a_take_back_at_a_deposed_leader_reaches_the_present_one() {
     assert_script_catches("order-unconfirmed", || {
-        let (mut world, old, [one, other], approve) = amending()?;
+        let (mut world, old, [one, other], approve) = amending_with_no_deposit()?;
         for far in [one, other] {
             world.inject_for(Fault::Cut { from: old, to: far }, 2_000_000)?;
             world.inject_for(Fault::Cut { from: far, to: old }, 2_000_000)?;
         }
-        wait_us(&mut world, one)?;
+        wait_for_successor(&mut world, old)?;
         assert_eq!(world.reply_to(one, approve.clone())?, Some(Reply::Accepted));
         assert_eq!(world.reply_to(old, Request::Approve(None))?, Some(Reply::Accepted));
         order_at_peers(&mut world, &approve)?;
