@@ -81,7 +81,7 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
             if int(block["clearing_fee"]) >= DISPUTE_FEE:
                 congested.append(block["height"])
             for transaction in block["transactions"]:
-                operation = transaction["transfer"]["body"]["operation"] or {}
+                operation = transaction["transfer"]["body"].get("operation") or {}
                 for name in operation:
                     certificate = operation[name].get("certificate")
                     withdrawals = certificate["header"]["withdrawals"]["count"] if certificate else 0

@@ -9,9 +9,11 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
+from ..client.codec import Key
 from ..client.headers import STEPS
 from ..client.proofs import editions, manifest_hash
-from .cluster import ASSETS, FIRST_JOINER, Node, read_key
+from ..client.transfers import output, sign
+from .cluster import ASSETS, BLOCK_MS, DISPUTE_FEE, FIRST_JOINER, Node, read_key
 from .service import until
 from .traders import Traders
 
@@ -54,7 +56,7 @@ class Amender:
         if self._leaver:
             options += ["--leave", cluster.members.index(self._leaver)]
         if self._joiner:
-            options += ["--card", await cluster.make_card(self._joiner, has_fuel=not self._stalls)]
+            options += ["--card", await cluster.make_card(self._joiner)]
         if self._rekeyed:
             (folder := self._rekeyed.folder / "next").mkdir()
             options += ["--card", await cluster.make_card(self._rekeyed, folder)]
@@ -121,10 +123,29 @@ class Amender:
     async def until_any_step(self) -> None:
         await self._until_step(self.rng.randrange(len(STEPS)))
 
+    async def _take_fuel(self, node: Node) -> None:
+        cluster, key, sink = self.cluster, node.keys["fuel"], Key(self.rng.randbytes(32))
+
+        async def is_spent() -> bool:
+            entries = (await cluster.ledger.insist(f"/v1/addresses/{key.address}/entries?limit=64"))["entries"]
+            if entries:
+                rest = output(sum(int(each["entry"]["amount"]) for each in entries) - DISPUTE_FEE, sink.address)
+                inputs = [each["id"] for each in entries]
+                body = {"version": 1, "inputs": inputs, "outputs": [rest], "fee": str(DISPUTE_FEE)}
+                await cluster.offer(sign(body, [key]))
+            return not entries
+
+        await until(f"{node.folder.name} had no fuel", is_spent)
+
     async def stall_at_the_turn(self) -> None:
-        """A firm joins with no fuel, so it holds the old manifest's last snapshot and signs none of its own."""
+        """An approved joiner loses its fuel, so it holds the old manifest's last snapshot and signs none of its own."""
         self._stalls = True
         await self.begin("join")
+        assert self._joiner
+        # The turn is at least a dozen blocks away, and the fuel must be gone by then.
+        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": 4 * BLOCK_MS})
+        await self._take_fuel(self._joiner)
+        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": BLOCK_MS})
 
         async def turned() -> bool:
             header = (await self.cluster.members[0].insist("/v1/exit-kit"))["certificate"]["header"]

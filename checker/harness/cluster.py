@@ -251,7 +251,7 @@ class Cluster:
         for node in self.machines:
             self.configure(node, self.members[node.member])
 
-    async def make_card(self, member: Node, folder: Path | None = None, has_fuel: bool = True) -> Path:
+    async def make_card(self, member: Node, folder: Path | None = None) -> Path:
         """In a `folder` of its own, it has new keys but for the funds key."""
         home = folder or member.folder
         if folder:
@@ -262,8 +262,7 @@ class Cluster:
         card, funds = home / "card.json", keys["funds"].public
         await self.cli(home, "card", "new", card, "--funds", funds, "--address", member.peer_port.address)
         await self.cli(home, "card", "sign", card)
-        if has_fuel:
-            await self.fuel(keys["fuel"])
+        await self.fuel(keys["fuel"])
         return card
 
     async def _start_tower(self) -> None:
