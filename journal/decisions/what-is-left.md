@@ -27,12 +27,13 @@ Most new tests were written with their fixes, and were not run without them.
 | No test covers freeing a full disk, telling a linked node of a switch, a wallet behind a balancer, a new account's tokens, or a real 0.8.0 folder from the middle of an amendment or a close. | Those fixes being undone. |
 | Checks that 0.8.0 loosened are not all restored: `--former` and `--since` on processes, late addresses in feeds, the simulator's excuse for pending links, `rivals.rs`, and `failed-seeds.txt`. | Ids paid twice, skipped income, and stalls. |
 
-### Leads, from reading only
+### Leads
 
 | Part | Lead |
 |---|---|
 | Closes | A node or watchtower believes a later edition in a kit in its own folder. A forged high number on an empty disk makes `least_to_publish` huge. A proposal to end cannot be taken back. |
 | Amendments | Two that are approved before either is announced can share a key. A watchtower never learns a proposed fee. `HeadwaterHalted` pages for a firm that has left. |
+| Clients | On a busy machine, one delivery of a shared Python client still took over 5 s to leave a cut-off node. |
 | Tokens | With several URLs, a slow copy of `issue_token` or `revoke_token` can follow a later call. |
 | Wallets | A thief with both keys may lengthen a former address's feed. A liar that shows a gone offer keeps its order waiting. `own_urls` is filled only at the start. Journals of 0.6.0 list strangers as former addresses. |
 | Commands | `withdraw` with no id takes `final` on the member's word, as `statement` does the horizon. An old `rekey` file can pass at a liar. |
