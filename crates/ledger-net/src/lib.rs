@@ -8,6 +8,7 @@ mod cache;
 mod call;
 mod client;
 mod clock;
+mod dated_tip;
 mod follow;
 mod gateways;
 mod generate;
@@ -32,6 +33,7 @@ mod wire;
 
 pub use apart::ledger_thread;
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
+pub use dated_tip::DatedTip;
 pub use follow::{Polls, Views, mono_us, now};
 pub use generate::generate_chain;
 pub use headwater_ledger::{
@@ -39,7 +41,7 @@ pub use headwater_ledger::{
     EntryPage, Erased, Flood, HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout,
     PayoutReason, Rollback, Supply, TransferStatus, Violation,
 };
-pub use headwater_lookout::{Lookout, Stamp};
+pub use headwater_lookout::{Lookout, Now, Stamp};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::Offers;

@@ -20,6 +20,8 @@ pub enum Unusable {
     Behind,
     #[error("another reply came first, and this one says nothing of its final block")]
     Overtaken,
+    #[error("it does not show that its last block is a recent one")]
+    OldTip,
 }
 
 impl Stamp {

@@ -56,8 +56,10 @@ impl Service {
             signers.iter().map(|(name, it)| (name.clone(), Account::new(it, head))).collect();
         let role = if remotes.partner.is_some() { Role::Standby } else { Role::Service };
         let ((reloaded, remotes), file) = (watch::channel(remotes), path.clone());
+        let trusting = verifier.clone();
         on_hangup("members, partner and webhook", move || {
             let new = reloaded.borrow().read_again(&file, head)?;
+            trusting.note_own(&new.nodes);
             reloaded.send_replace(new);
             Ok(())
         })?;

@@ -171,6 +171,12 @@ impl Service {
         self.crash_and(|home| std::fs::write(home.join("wallet.toml"), text).unwrap()).await;
     }
 
+    /// Returns at once.
+    pub fn reload_with(&self, config: &Value) {
+        std::fs::write(self.home.join("wallet.toml"), toml::to_string(config).unwrap()).unwrap();
+        self.process.signal(headwater_devnet::Signal::HUP);
+    }
+
     /// `meanwhile` gets the wallet's folder.
     pub async fn crash_and(&self, meanwhile: impl FnOnce(&Path)) {
         // The old port may become another program's.

@@ -15,6 +15,7 @@ mod incoming;
 mod joining;
 mod journals;
 mod keys;
+mod lagging_gateways;
 mod lapses;
 pub mod liar;
 mod lies;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_format::{Hash, HeadId, KnownManifest, Manifest, Unit};
-use headwater_ledger_net::LedgerClient;
+use headwater_format::{HeadId, KnownManifest, Manifest, Unit};
+use headwater_ledger_net::{DatedTip, LedgerClient, Now, now};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
@@ -24,19 +24,20 @@ pub struct Knowledge {
     /// The units that the ledger had issued when it was first heard.
     pub issued: Option<Vec<Unit>>,
     word: Option<Word>,
-    /// The block at which the manifest was last asked for.
-    tip: Option<Hash>,
     asked_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
 struct Word {
-    height: u64,
+    /// The manifest was asked for at this block.
+    tip: DatedTip,
     /// Of the last question that was answered.
     asked_at: Instant,
-    /// When this height was new, if that is known.
-    new_at: Option<Instant>,
-    good_for: Duration,
+}
+
+/// A gateway may stop or lag, so only a block's age shows that it is of the present.
+fn is_young(tip: &DatedTip, now: Now) -> bool {
+    tip.age(now) < tip.pace.saturating_mul(GOOD_FOR_BLOCKS).max(GOOD_FOR_AT_LEAST)
 }
 
 /// Clones share it.
@@ -51,38 +52,15 @@ pub struct LedgerWord {
 impl Knowledge {
     /// The tip's, unless the ledger has not been heard lately.
     pub fn height(&self) -> Option<u64> {
-        self.word
-            .filter(|word| word.new_at.is_some_and(|at| at.elapsed() < word.good_for))
-            .map(|word| word.height)
-    }
-
-    /// A gateway that has stopped repeats its last block, so only a new one renews the word.
-    /// The first that a process sees is as old as its own time says.
-    fn hear(&mut self, asked_at: Instant, height: u64, block: Duration, age: Option<Duration>) {
-        let good_for = block.saturating_mul(GOOD_FOR_BLOCKS).max(GOOD_FOR_AT_LEAST);
-        self.word = Some(match self.word {
-            Some(last) if last.height >= height => Word { asked_at, good_for, ..last },
-            Some(_) => Word { height, asked_at, new_at: Some(asked_at), good_for },
-            None => Word {
-                height,
-                asked_at,
-                new_at: age.and_then(|age| asked_at.checked_sub(age)),
-                good_for,
-            },
-        });
+        self.word.filter(|word| is_young(&word.tip, now())).map(|word| word.tip.block.height)
     }
 }
 
 impl LedgerWord {
     pub fn new(manifest: Manifest, ledger: Option<LedgerClient>) -> Self {
         let (head, manifest) = (manifest.head_id(), KnownManifest::given(manifest));
-        let known = watch::Sender::new(Knowledge {
-            manifest,
-            issued: None,
-            word: None,
-            tip: None,
-            asked_at: None,
-        });
+        let known =
+            watch::Sender::new(Knowledge { manifest, issued: None, word: None, asked_at: None });
         Self { ledger, head, known, asking: Arc::default() }
     }
 
@@ -101,19 +79,15 @@ impl LedgerWord {
         }
     }
 
-    async fn ask(&self, now: Instant) -> Result<()> {
+    async fn ask(&self, asked_at: Instant) -> Result<()> {
         let Some(ledger) = &self.ledger else { return Ok(()) };
-        let info = ledger.info().await?;
-        let is_same = self.known.borrow().tip == Some(info.hash);
+        let tip = ledger.young_tip(|tip| is_young(tip, now())).await?;
+        let is_same = self.known.borrow().word.is_some_and(|word| word.tip.block == tip.block);
+        // The client refuses an answer that is behind that tip, whichever gateway gives it.
         let status = if is_same { None } else { ledger.head(self.head).await? };
-        let is_first = self.known.borrow().word.is_none();
-        let tip = if is_first { ledger.blocks(info.height).await.ok() } else { None };
-        let time_ms = tip.and_then(|blocks| Some(blocks.first()?.time_ms));
-        let age = time_ms.map(|ms| Duration::from_millis(crate::Time::now().0.saturating_sub(ms)));
         let lacks_units = self.known.borrow().issued.is_none();
         let issued = if lacks_units { ledger.units().await.ok() } else { None };
         self.known.send_modify(|known| {
-            known.tip = Some(info.hash);
             known.issued = issued.or(known.issued.take());
             if let Some(status) = status {
                 known.manifest.prove(&status.newest_manifest(), status.manifest.edition());
@@ -122,7 +96,7 @@ impl LedgerWord {
                     return known.word = None;
                 }
             }
-            known.hear(now, info.height, Duration::from_millis(info.config.block_ms), age);
+            known.word = Some(Word { tip, asked_at });
         });
         Ok(())
     }
@@ -160,35 +134,14 @@ impl LedgerWord {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_gateway_that_repeats_its_last_block_confirms_nothing() {
-        let manifest = Manifest::new(<_>::default(), <_>::default(), <_>::default(), Vec::new());
-        let block = Duration::from_secs(20);
-        for (age, first) in [(Duration::ZERO, Some(7)), (30 * block, None)] {
-            let (word, mut heights) = (LedgerWord::new(manifest.clone(), None), Vec::new());
-            for height in [7, 7, 7, 6, 8] {
-                word.known
-                    .send_modify(|known| known.hear(Instant::now(), height, block, Some(age)));
-                heights.push(word.known.borrow().height());
-                tokio::time::sleep(3 * block).await;
-            }
-            assert_eq!(heights, [first, first, None, None, Some(8)]);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a gateway that lags confirms replaced keys")]
-    async fn a_gateway_that_moves_far_behind_the_ledger_confirms_nothing() {
-        let manifest = Manifest::new(<_>::default(), <_>::default(), <_>::default(), Vec::new());
-        let (word, block) = (LedgerWord::new(manifest, None), Duration::from_secs(20));
-        for height in [7, 8] {
-            word.known.send_modify(|it| it.hear(Instant::now(), height, block, Some(30 * block)));
-        }
-        let height = word.known.borrow().height();
-        assert_eq!(height, None, "known issue: a gateway that lags confirms replaced keys");
+#[test]
+fn a_block_confirms_nothing_once_it_is_old_by_the_ledgers_word_or_by_either_clock() {
+    let (pace, asked) = (Duration::from_secs(20), Now { mono_us: 0, wall_ms: 0 });
+    let tip =
+        |blocks| DatedTip { block: <_>::default(), pace, asked, age_when_asked: pace * blocks };
+    assert_eq!([0, 4, 5, 30].map(|age| is_young(&tip(age), asked)), [true, true, false, false]);
+    assert!(is_young(&tip(2), Now { mono_us: 59_000_000, wall_ms: 59_000 }));
+    for later in [Now { mono_us: 60_000_000, ..asked }, Now { wall_ms: 60_000, ..asked }] {
+        assert!(!is_young(&tip(2), later));
     }
 }

@@ -58,7 +58,7 @@ impl Verifier {
     /// The firm's own among these follow the ledger themselves, and show no forged history.
     pub fn note_own(&self, nodes: &[Node]) {
         let own = nodes.iter().filter(|node| node.is_own).map(|node| node.client.url());
-        self.own_urls.lock().extend(own);
+        *self.own_urls.lock() = own.collect();
     }
 
     /// Whether what this member shows can be from no replaced keys. A command that was given no
