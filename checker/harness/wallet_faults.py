@@ -51,7 +51,7 @@ class WalletFaults:
         async def changed() -> bool:
             node = self.rng.choice(cluster.machines)
             options = [callers.accounts[account], "--new-key", key, "--key", callers.owner_file, "--timeout", 3]
-            options += ["--url", node.url, "--token-file", node.token_file]
+            options += ["--only", "head", "--url", node.url, "--token-file", node.token_file]
             options += ["--manifest", cluster.manifest_file, "--ledger", cluster.ledger_url(node)]
             status, _, errors = await cluster.try_cli(file.parent, "rekey", *options)
             for rekeys, nonce in re.findall(r"follows (\d+) changes, with the nonce (\d+)", errors):

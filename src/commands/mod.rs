@@ -28,6 +28,7 @@ mod payout;
 mod prepared;
 mod receipt;
 mod rekey;
+mod revocation;
 mod send;
 mod sign;
 mod statement;

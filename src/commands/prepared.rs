@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Asset, Body, Deposit, Entry, HeadId, Manifest, Operation, PublicKey, Rekey, SecretKey,
-    Transfer, Unit, VERSION, Witness,
+    Address, Asset, Body, Deposit, Entry, HeadId, LedgerId, Manifest, Operation, PublicKey, Rekey,
+    SecretKey, Transfer, Unit, VERSION, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -29,6 +29,9 @@ pub struct Prepared {
     /// For a `Rekey`: how many came before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rekeys: Option<u32>,
+    /// For a revocation, which is the last transfer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ledger: Option<LedgerId>,
     /// For a deposit of another asset than the coin: it has the code and the decimals.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Manifest>,
@@ -36,8 +39,16 @@ pub struct Prepared {
 
 /// What a file does, taken only from what is signed.
 pub enum Purpose<'a> {
-    Rekey { rekey: Rekey, rekeys: u32, transfer: &'a Transfer },
+    Rekey { rekey: Rekey, rekeys: u32, transfer: &'a Transfer, revocation: Option<Revocation<'a>> },
+    Revocation(Revocation<'a>),
     Deposit { deposit: &'a Deposit, entry: Entry, transfer: &'a Transfer },
+}
+
+/// Of the key in the file's `from`.
+#[derive(Clone, Copy)]
+pub struct Revocation<'a> {
+    pub ledger: LedgerId,
+    pub transfer: &'a Transfer,
 }
 
 impl Prepared {
@@ -49,12 +60,18 @@ impl Prepared {
             transfers,
             former_tags: Vec::new(),
             rekeys: None,
+            ledger: None,
             manifest: None,
         }
     }
 
     pub fn after_rekeys(self, rekeys: u32) -> Self {
         Self { rekeys: Some(rekeys), ..self }
+    }
+
+    pub fn revoking_on(mut self, ledger: LedgerId) -> Self {
+        self.transfers.push(Rekey::revocation(ledger, self.from).sign([]));
+        Self { ledger: Some(ledger), ..self }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -98,11 +115,20 @@ impl Prepared {
         {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
-        if let ([transfer], Some(rekeys)) = (&self.transfers[..], self.rekeys)
+        let last = self.ledger.zip(self.transfers.last());
+        let revocation = last
+            .filter(|(ledger, it)| it.body == Rekey::revocation(*ledger, self.from))
+            .map(|(ledger, transfer)| Revocation { ledger, transfer });
+        let others = &self.transfers[..self.transfers.len() - usize::from(revocation.is_some())];
+        if let ([], Some(revocation)) = (others, revocation) {
+            return Ok(Purpose::Revocation(revocation));
+        }
+        if let ([transfer], Some(rekeys)) = (others, self.rekeys)
             && let Some(&rekey) = transfer.body.rekey()
+            && rekey.account == self.from
             && super::rekey::is_body_of(&transfer.body, rekey, self.head, rekeys)
         {
-            return Ok(Purpose::Rekey { rekey, rekeys, transfer });
+            return Ok(Purpose::Rekey { rekey, rekeys, transfer, revocation });
         }
         bail!("the file is neither one deposit nor one change of key: prepare it again")
     }

@@ -7,7 +7,7 @@ use headwater_client::api::explain;
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
     Account, Address, Answer, Body, HeadAddress, HeadId, Manifest, PublicKey, Rejection, Rekey,
-    Transfer, encode,
+    SecretKey, Terms, Transfer, encode,
 };
 use headwater_wallet::Verifier;
 use serde_json::json;
@@ -15,20 +15,21 @@ use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within};
 use super::prepared::Prepared;
+use super::revocation::{self, Authority, Half, Revoking};
 use crate::output::Output;
 
 /// A nonce is a height from this one to twice it. No ledger gets there, and any JSON reader keeps it exact.
 const LEAST_NONCE: u64 = 1 << 52;
 
-/// Give an account another key in this head, as when its key is stolen.
+/// Give an account another key in this head, as when its key is stolen, and revoke its first key on the main ledger.
 ///
-/// Its address, money, sub-accounts, feed and ids stay, and the old key can do nothing more in the head. It is always safe to run again.
+/// Its address, money, sub-accounts, feed and ids stay. The head's half takes effect at once, whatever the ledger does. It is always safe to run again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The account's address.
     account: HeadAddress,
     /// The new public key, as `headwater keygen` prints it.
-    #[arg(long, value_name = "PUBLIC_KEY", required_unless_present_any = ["no_key", "book"])]
+    #[arg(long, value_name = "PUBLIC_KEY", required_unless_present_any = ["no_key", "book", "only"])]
     new_key: Option<PublicKey>,
     /// Leave it with no key, so that only its owner can spend.
     #[arg(long, conflicts_with = "new_key")]
@@ -39,6 +40,9 @@ pub struct Args {
     /// Go on although its ids stay behind in another account's book, so that the new one could pay them again.
     #[arg(long, requires = "book")]
     leave_ids: bool,
+    /// Do only one half. The ledger's needs no head, and no other change is given with it.
+    #[arg(long, value_name = "WHERE")]
+    only: Option<Half>,
     /// The secret key of the account's owner.
     #[arg(
         long,
@@ -53,7 +57,7 @@ pub struct Args {
     /// The head's manifest. It is needed unless the account's address names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// Stop after this many seconds with no answer [default: 60].
+    /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
@@ -62,13 +66,75 @@ pub struct Args {
     ledger: LedgerArgs,
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
-    let client = args.node.client()?;
-    super::block_on(naming_stalls(&client, out, rekey(&client, args, out)))
+impl Args {
+    fn patience(&self) -> Option<Duration> {
+        self.timeout.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
+    /// None if it is offline.
+    fn owner(&self) -> Result<Option<SecretKey>> {
+        let file = self.key.as_deref().filter(|_| self.prepare.is_none());
+        let owner = file.map(read_key).transpose()?;
+        ensure!(
+            owner.as_ref().is_none_or(|it| it.public() == self.account.plain().owner),
+            "--key is not the account's owner key, and no other can change its key"
+        );
+        Ok(owner)
+    }
 }
 
-async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
-    let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+pub fn run(args: Args, out: Output) -> Result<()> {
+    ensure!(
+        !args.book.iter().chain([&args.account]).any(|it| it.plain().is_sub_account()),
+        "a sub-account has its account's key and book: give the account's address"
+    );
+    let has_change = args.new_key.is_some() || args.no_key || args.book.is_some();
+    if args.only == Some(Half::Ledger) {
+        ensure!(
+            !has_change,
+            "the main ledger only revokes: leave out --new-key, --no-key and --book"
+        );
+        return super::block_on(revoke(args, out));
+    }
+    ensure!(has_change, "give --new-key, --no-key or --book");
+    let (client, owner) = (args.node.client()?, args.owner()?);
+    super::block_on(async {
+        let in_head =
+            naming_stalls(&client, out, rekey(&client, &args, owner.as_ref(), out)).await?;
+        let Some(((manifest, change, record), key)) = in_head.zip(owner) else {
+            return Ok(());
+        };
+        let authority = Authority::Owner { key: &key, most_fee: manifest.terms.dispute_fee };
+        let revoking = Revoking { account: change.account, ledger: manifest.ledger, authority };
+        let rest = args.only.is_none().then_some((revoking, &args.ledger, args.patience()));
+        finish(change, record, rest, out).await
+    })
+}
+
+async fn revoke(args: Args, out: Output) -> Result<()> {
+    let account = args.account.plain();
+    ensure!(revocation::has_own_key(account), "this address has no key besides its owner's");
+    let (ledger, terms) = match args.manifest.as_deref().map(read_manifest).transpose()? {
+        Some(manifest) => (manifest.ledger, manifest.terms),
+        None => (args.ledger.client()?.info().await?.ledger, Terms::default()),
+    };
+    if let Some(file) = &args.prepare {
+        let prepared = Prepared::new(HeadId::of_ledger(ledger), account, Vec::new());
+        return prepared.revoking_on(ledger).hand_over(file, out);
+    }
+    let key = args.owner()?.context("this needs the owner's --key")?;
+    let authority = Authority::Owner { key: &key, most_fee: terms.dispute_fee };
+    Revoking { account, ledger, authority }.run(&args.ledger, args.patience(), out).await
+}
+
+/// The head's half, with the record that it has made. None if it has only written a file.
+async fn rekey(
+    client: &Client,
+    args: &Args,
+    owner: Option<&SecretKey>,
+    out: Output,
+) -> Result<Option<(Manifest, Rekey, Account)>> {
+    let patience = args.patience().unwrap_or(HEAD_TIMEOUT);
     ensure!(
         args.manifest.is_some() || args.account != args.account.plain().into(),
         "this run changed nothing, as it needs its head named: set --manifest or \
@@ -79,23 +145,42 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
         Some(file) => read_manifest(file)?,
         None => shown.first(),
     };
-    let manifest =
-        args.ledger.follow_amendments(&client.for_head(trusted.head_id()), trusted).await?;
-    let (head, client) = (manifest.head_id(), &client.for_head(manifest.head_id()));
+    let client = &client.for_head(trusted.head_id());
+    let change = async |manifest| change_key((client, manifest), args, owner, out).await;
+    match owner {
+        Some(_) => despite_the_ledger((client, trusted), &args.ledger, change).await,
+        None => change(args.ledger.follow_amendments(client, trusted).await?).await,
+    }
+}
+
+/// Makes a `change` under the head's newest manifest. A stolen key must not wait for the ledger to
+/// show that one, so the change is tried without it. But replaced head keys could forge its proof.
+pub async fn despite_the_ledger<T>(
+    (client, trusted): (&Client, Manifest),
+    ledger: &LedgerArgs,
+    change: impl AsyncFnOnce(Manifest) -> Result<T>,
+) -> Result<T> {
+    match ledger.follow_amendments(client, trusted.clone()).await {
+        Ok(newest) => change(newest).await,
+        Err(doubt) => Err(doubt.context(match change(trusted).await {
+            Ok(_) => "the member shows the key as changed, but run this again to prove that",
+            Err(_) => "the key may not be changed",
+        })),
+    }
+}
+
+async fn change_key(
+    (client, manifest): (&Client, Manifest),
+    args: &Args,
+    owner: Option<&SecretKey>,
+    out: Output,
+) -> Result<Option<(Manifest, Rekey, Account)>> {
+    let (head, patience) = (manifest.head_id(), args.patience().unwrap_or(HEAD_TIMEOUT));
     let account = args.account.in_head(head)?;
     let book = args.book.map(|it| it.in_head(head)).transpose().context("--book")?;
     ensure!(
-        !book.iter().chain([&account]).any(Address::is_sub_account),
-        "a sub-account has its account's key and book: give the account's address"
-    );
-    ensure!(
         !Address::new(account.owner, args.new_key).has_small_order_key(),
         "anyone could sign for --new-key"
-    );
-    let owner = args.key.filter(|_| args.prepare.is_none()).map(|it| read_key(&it)).transpose()?;
-    ensure!(
-        owner.as_ref().is_none_or(|it| it.public() == account.owner),
-        "--key is not the account's owner key, and no other can change its key"
     );
     let (mut lost_at, deadline) = (None, Instant::now() + patience);
     loop {
@@ -122,21 +207,21 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
             let earlier = Prepared::read(file).ok();
             let earlier = earlier.and_then(|it| it.bodies().find(|it| is_same(it)).cloned());
             let body = earlier.unwrap_or_else(|| fresh_body(change, head, record.rekeys));
-            let prepared = Prepared::new(head, account, vec![body.sign([])]);
-            return prepared.after_rekeys(record.rekeys).hand_over(file, out);
+            let mut prepared = Prepared::new(head, account, vec![body.sign([])]);
+            if args.only.is_none() && revocation::is_due(change) {
+                prepared = prepared.revoking_on(manifest.ledger);
+            }
+            return prepared.after_rekeys(record.rekeys).hand_over(file, out).map(|()| None);
         }
-        let transfer = fresh_body(change, head, record.rekeys).sign(&owner);
+        let transfer = fresh_body(change, head, record.rekeys).sign(owner);
         let (id, nonce) = (transfer.id(), transfer.body.valid_until.unwrap_or_default());
         out.progress(format_args!(
             "transfer {id} follows {} changes, with the nonce {nonce}",
             record.rekeys
         ));
         if is_saved((client, &manifest), &transfer, deadline).await? {
-            return report(
-                change,
-                transfer.body.view().record_after(transfer.id(), &account, record),
-                out,
-            );
+            let record = transfer.body.view().record_after(id, &account, record);
+            return Ok(Some((manifest, change, record)));
         }
         lost_at = Some(record.rekeys);
     }
@@ -160,15 +245,14 @@ pub async fn send(
     (change, rekeys): (Rekey, u32),
     transfer: &Transfer,
     patience: Duration,
-    out: Output,
-) -> Result<()> {
+) -> Result<Account> {
     let is_saved = is_saved((client, &manifest), transfer, Instant::now() + patience).await?;
     let record = record_of((client, &manifest), change.account, patience).await?;
     ensure!(
         is_saved && record.rekeys > rekeys && is_done(change, record),
         "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
     );
-    report(change, record, out)
+    Ok(record)
 }
 
 /// True on a receipt for this very transfer. False if the member says that an earlier change stands
@@ -184,7 +268,8 @@ pub async fn is_saved(
         Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => return Ok(false),
         Answer::Rejected(Rejection::Settled) => {
             bail!(
-                "the head has settled, and the main ledger pays what was left to the account's owner"
+                "the head has settled, and the main ledger pays what was left to the account's owner. \
+                 To revoke the key there, use --only ledger"
             )
         }
         answer @ Answer::Rejected(_) => bail!("the key is not changed: {}", explain(answer)),
@@ -209,28 +294,34 @@ fn is_done(change: Rekey, record: Account) -> bool {
     record.key == change.key && change.book.is_none_or(|book| record.book == Some(book))
 }
 
-fn report(
-    Rekey { account, .. }: Rekey,
+/// Does the `ledgers_half` of a change that the head has saved, if it has one, and reports both.
+pub async fn finish(
+    change @ Rekey { account, .. }: Rekey,
     Account { key, rekeys, book, .. }: Account,
+    ledgers_half: Option<(Revoking<'_>, &LedgerArgs, Option<Duration>)>,
     out: Output,
 ) -> Result<()> {
     let spenders =
         key.map_or("only its owner".into(), |key| format!("only its owner and the key {key}"));
+    let mut text = format!("in this head, {spenders} can now spend from {account}");
     if account == Address::owner_only(account.owner) {
         out.progress(
             "this account's first key is its owner, and can still spend. If that key is stolen, \
              pay all that the account has to a new one at once",
         );
     }
-    if account.account.is_some_and(|first| Some(first) != key) {
-        out.progress(
-            "new withdrawals to this address pay its owner alone. The old key can still spend \
-             what is at the address on the main ledger, or already on its way there: move that",
-        );
+    let is_due = revocation::is_due(change);
+    let revoked = is_due && ledgers_half.is_some();
+    if let Some((revoking, ledger, patience)) = ledgers_half.filter(|_| is_due) {
+        out.progress(&text);
+        revoking.finish(ledger, patience, out).await.context("only the head's half is done")?;
+        text += "\non the main ledger, only its owner can";
+    } else if is_due {
+        out.progress("this run has not revoked the first key on the main ledger");
     }
     out.result(
-        &json!({ "account": account, "key": key, "rekeys": rekeys, "book": book }),
-        format_args!("in this head, {spenders} can now spend from {account}"),
+        &json!({ "account": account, "key": key, "rekeys": rekeys, "book": book, "revoked": revoked }),
+        text,
     );
     Ok(())
 }

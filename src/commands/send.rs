@@ -1,12 +1,15 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use headwater_client::Client;
 use headwater_files::fingerprint;
+use headwater_format::Manifest;
 use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
-use super::prepared::{Prepared, Purpose};
+use super::prepared::{Prepared, Purpose, Revocation};
+use super::revocation::{Authority, Half, Revoking};
 use super::{deposit, rekey};
 use crate::output::Output;
 
@@ -17,7 +20,10 @@ use crate::output::Output;
 pub struct Args {
     /// What `headwater sign` has signed.
     file: PathBuf,
-    /// Stop waiting after this many seconds [default: 60 for a change of key, 3600 for a deposit].
+    /// Send only one half of a change of key. The ledger's needs no head.
+    #[arg(long, value_name = "WHERE")]
+    only: Option<Half>,
+    /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
@@ -29,34 +35,55 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (prepared, name) = (Prepared::read(&args.file)?, args.file.display());
     ensure!(prepared.is_signed(), "{name} is not signed yet: run `headwater sign` on it");
-    let client = args.node.client()?;
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
-    out.start_logging();
-    super::block_on(naming_stalls(&client.clone(), out, async {
-        let first = within(timeout.unwrap_or(HEAD_TIMEOUT), client.manifest()).await?;
+    let (patience, account) = (timeout.unwrap_or(HEAD_TIMEOUT), prepared.from);
+    let first_manifest = async |client: &Client| -> Result<Manifest> {
+        let first = within(patience, client.manifest()).await?;
         let head = fingerprint(prepared.head);
         ensure!(first.head_id() == prepared.head, "{name} is for another head, {head}");
-        let client = client.for_head(prepared.head);
-        let manifest = args.ledger.follow_amendments(&client, first.clone()).await;
-        match prepared.purpose()? {
-            Purpose::Rekey { rekey, rekeys, transfer } => {
-                let patience = timeout.unwrap_or(HEAD_TIMEOUT);
-                // A stolen key must not wait for the ledger. The proof then says what it lacks.
-                let manifest = manifest.unwrap_or(first);
-                rekey::send((&client, manifest), (rekey, rekeys), transfer, patience, out).await
-            }
-            Purpose::Deposit { entry, transfer, .. } => {
-                let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));
-                let deadline = Instant::now() + patience;
-                deposit::send(
-                    (&prepared, entry, transfer),
-                    (client, manifest?),
-                    &ledger,
-                    deadline,
-                    out,
-                )
-                .await
-            }
+        Ok(first)
+    };
+    let signed = |Revocation { ledger, transfer }| Revoking {
+        account,
+        ledger,
+        authority: Authority::Signed(transfer),
+    };
+    out.start_logging();
+    match (prepared.purpose()?, args.only) {
+        (Purpose::Revocation(it), None | Some(Half::Ledger))
+        | (Purpose::Rekey { revocation: Some(it), .. }, Some(Half::Ledger)) => {
+            super::block_on(signed(it).run(&args.ledger, timeout, out))
         }
-    }))
+        (Purpose::Rekey { rekey, rekeys, transfer, revocation }, None | Some(Half::Head)) => {
+            let client = args.node.client()?;
+            let in_head = naming_stalls(&client, out, async {
+                let (first, client) =
+                    (first_manifest(&client).await?, client.for_head(prepared.head));
+                let change = async |manifest: Manifest| {
+                    let (ledger, head) = (manifest.ledger, (&client, manifest));
+                    Ok((ledger, rekey::send(head, (rekey, rekeys), transfer, patience).await?))
+                };
+                rekey::despite_the_ledger((&client, first), &args.ledger, change).await
+            });
+            super::block_on(async {
+                let (ledger, record) = in_head.await?;
+                let unsigned = Revoking { account, ledger, authority: Authority::Missing };
+                let rest = (revocation.map_or(unsigned, signed), &args.ledger, timeout);
+                rekey::finish(rekey, record, args.only.is_none().then_some(rest), out).await
+            })
+        }
+        (Purpose::Deposit { entry, transfer, .. }, None) => {
+            let client = args.node.client()?;
+            super::block_on(naming_stalls(&client, out, async {
+                let (first, client) =
+                    (first_manifest(&client).await?, client.for_head(prepared.head));
+                let ledger = args.ledger.client()?;
+                let manifest = args.ledger.follow_amendments(&client, first).await?;
+                let deadline = Instant::now() + timeout.unwrap_or(LEDGER_TIMEOUT);
+                let order = (&prepared, entry, transfer);
+                deposit::send(order, (client, manifest), &ledger, deadline, out).await
+            }))
+        }
+        _ => bail!("{name} has no such half: leave out --only"),
+    }
 }

@@ -6,7 +6,7 @@ use headwater_files::{fingerprint, read_key};
 use headwater_format::{Address, Entry, PublicKey, Rekey, Venue, check_shape};
 use serde_json::json;
 
-use super::prepared::{Prepared, Purpose, add_witness};
+use super::prepared::{Prepared, Purpose, Revocation, add_witness};
 use crate::output::Output;
 
 /// Show what a prepared deposit or change of key does, and sign it. Needs no network.
@@ -26,11 +26,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (mut prepared, key) = (Prepared::read(&args.file)?, read_key(&args.key)?);
     let (name, from) = (args.key.display(), prepared.from);
     ensure!(from.is_spendable_by(&key.public()), "{name} cannot spend from {from}");
-    if let Purpose::Rekey { rekey, .. } = prepared.purpose()? {
-        ensure!(rekey.account.owner == key.public(), "{name} is not the account's owner key");
+    if !matches!(prepared.purpose()?, Purpose::Deposit { .. }) {
+        ensure!(from.owner == key.public(), "{name} is not the account's owner key");
     }
-    let (effect, venue) = describe(&prepared, key.public())?;
-    for transfer in &mut prepared.transfers {
+    let (effect, first_venue) = describe(&prepared, key.public())?;
+    // Only a revocation can come second.
+    for (transfer, venue) in prepared.transfers.iter_mut().zip([first_venue, Venue::MainLedger]) {
         add_witness(transfer, &key);
         check_shape(transfer, venue)?;
     }
@@ -56,8 +57,12 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
         });
         format!("{address}\n  owner key   {owner} ({}){account}", whose(owner))
     };
+    let revokes = |Revocation { ledger, .. }| {
+        format!("on the main ledger {ledger}, let only its owner ever spend from {}", prepared.from)
+    };
     match prepared.purpose()? {
-        Purpose::Rekey { rekey: Rekey { account, key, book }, .. } => {
+        Purpose::Revocation(revocation) => Ok((revokes(revocation), Venue::MainLedger)),
+        Purpose::Rekey { rekey: Rekey { account, key, book }, revocation, .. } => {
             let mut text = format!("in the head {}, give {account}\n", fingerprint(prepared.head));
             match key {
                 Some(key) => write!(
@@ -69,6 +74,9 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             }
             if let Some(book) = book {
                 write!(text, "\nkeep its ids in the book of {}", keys(book))?;
+            }
+            if let Some(revocation) = revocation {
+                write!(text, "\n{}", revokes(revocation))?;
             }
             Ok((text, Venue::Head))
         }

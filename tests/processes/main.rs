@@ -35,6 +35,7 @@ mod reconcile;
 mod relay;
 mod restarts;
 mod reused_keys;
+mod revoked_keys;
 mod revoking;
 mod room;
 mod saved_balances;

@@ -96,7 +96,7 @@ async fn no_command_signs_for_a_head_that_only_the_member_names() {
 async fn an_old_record_does_not_pass_for_a_change_of_key() {
     let net = Net::funded(spec(2)).await;
     let desk = Address::new(net.address(member(0)).owner, Some(stranger(1).owner));
-    let rekey = |url: &str, how: &str| at(&net, url, &format!("rekey {desk} {how}"));
+    let rekey = |url: &str, how: &str| at(&net, url, &format!("rekey {desk} {how} --only head"));
     run(net.root(), &rekey(&honest(&net), "--no-key"));
     let old = json!(net.client(member(0)).unwrap().account(&desk).await.unwrap());
     run(net.root(), &rekey(&honest(&net), &format!("--new-key {}", stranger(2).owner)));

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{hex::Hex, serde_as};
 
 use crate::{
-    Address, Body, BodyView, EntryId, HeadId, LinkView, Offered, Operation, Output, OutputView,
-    PublicKey, TransferId,
+    Address, Body, BodyView, EntryId, HeadId, LedgerId, LinkView, Offered, Operation, Output,
+    OutputView, PublicKey, TransferId, hash_of,
 };
 
 /// An account's record in one head. Its sub-accounts share it.
@@ -34,8 +34,8 @@ impl Account {
         address.owner == *key || self.key.as_ref() == Some(key)
     }
 
-    /// Where the main ledger is to pay `address`, whose record this must be. The ledger knows no
-    /// records, so the key in an address spends there for ever, even if it has been replaced.
+    /// Where the main ledger is to pay `address`, whose record this must be. A key that has been
+    /// replaced here may not be revoked there yet.
     pub fn payable(&self, address: Address) -> Address {
         if self.key == address.account { address } else { Address::owner_only(address.owner) }
     }
@@ -59,6 +59,29 @@ impl Rekey {
     pub fn into_body(self, head: HeadId, rekeys: u32) -> Body {
         let inputs = vec![EntryId::of_key(head, &self.account, rekeys)];
         Body { operation: Some(Box::new(Operation::Rekey(self))), ..Body::new(inputs, Vec::new()) }
+    }
+
+    /// Ends the key in the account's address on the main ledger, for good. It has no fee, which
+    /// further inputs may add.
+    pub fn revocation(ledger: LedgerId, account: Address) -> Body {
+        Self { account, key: None, book: None }.into_body(HeadId::of_ledger(ledger), 0)
+    }
+
+    /// Whether it is of the one kind that the main ledger takes.
+    pub(crate) fn only_revokes(&self) -> bool {
+        let Self { account, key, book } = self;
+        key.is_none()
+            && book.is_none()
+            && account.account.is_some()
+            && !account.is_sub_account()
+            && !account.has_small_order_key()
+    }
+}
+
+impl HeadId {
+    /// Stands for the main ledger in the id of a key entry. No manifest has this hash.
+    pub fn of_ledger(ledger: LedgerId) -> Self {
+        Self(hash_of("ledger keys", &ledger).0)
     }
 }
 

@@ -45,8 +45,9 @@ pub enum Operation {
         head: HeadId,
         page: Page,
     },
-    /// Only in a head, as is a link. All the others are only on the main ledger.
+    /// On the main ledger, only as a [`Rekey::revocation`].
     Rekey(Rekey),
+    /// Only in a head. Besides these two, all are only on the main ledger.
     Link(Link),
     /// Announces the manifest that the ledger's header of its head names as next.
     Amend {

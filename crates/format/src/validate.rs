@@ -94,7 +94,7 @@ pub enum Flaw {
     EmptyInterval,
     #[error("a transfer in a head has no fee, and no operation but a link or a Rekey")]
     NotForHead,
-    #[error("withdrawals, links, Rekeys, offers and sub-accounts exist only in heads")]
+    #[error("withdrawals, links, new keys, books, offers and sub-accounts exist only in heads")]
     NotForMainLedger,
     #[error("a transfer has at most {MAX_UNPAID} withdrawals")]
     TooManyWithdrawals,
@@ -167,7 +167,8 @@ fn is_for_main_ledger(body: &BodyView) -> bool {
         _ => true,
     };
     is_refundable
-        && body.chained_account().is_none()
+        && body.link().is_none()
+        && body.rekey().is_none_or(|it| it.only_revokes())
         && body.outputs.iter().all(|it| !it.to_main_ledger && !it.address.is_sub_account())
         && body.outputs.iter().all(|it| it.offer().is_none())
 }
@@ -199,7 +200,7 @@ fn check_shape_in_head(body: &BodyView) -> Result<(), Invalid> {
     require(!withdrawals.any(|it| it.address.is_sub_account()), Flaw::WithdrawalToSubAccount)
 }
 
-/// [`check_spend_in_head`] where accounts have no records, as on the main ledger.
+/// [`check_spend_in_head`] where accounts have no records.
 pub fn check_spend(
     transfer: &Transfer,
     height: u64,
@@ -234,7 +235,7 @@ pub fn check_spend_in_head<'a, E: Borrow<HeadEntry>>(
     } else if let Some(rekey) = body.rekey() {
         // No key entry follows the highest count, so none is ever spent twice.
         let rekeys = record(&rekey.account).rekeys;
-        let is_next = body.inputs == [EntryId::of_key(head, &rekey.account, rekeys)];
+        let is_next = body.inputs.starts_with(&[EntryId::of_key(head, &rekey.account, rekeys)]);
         require(is_next && rekeys < u32::MAX, Invalid::InputMissing)?;
         witnessed = transfer.is_witnessed_by(&rekey.account.owner);
     }

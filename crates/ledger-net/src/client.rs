@@ -16,7 +16,7 @@ use headwater_http::retry::jittered;
 use headwater_http::{Endpoints, ServiceUrl, Token};
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
-    Offered, Rollback, Supply, TransferStatus,
+    Offered, Revocation, Rollback, Supply, TransferStatus,
 };
 use headwater_lookout::{Stamp, Unusable};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -230,6 +230,11 @@ impl LedgerClient {
     /// The deposits from this address, made or queued, whose last witness is `tag`.
     pub async fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Answer<Vec<Transfer>> {
         self.get(&format!("addresses/{from}/deposits/{tag}")).await
+    }
+
+    /// None while the key in the address can spend.
+    pub async fn revocation(&self, account: &Address) -> Answer<Option<Revocation>> {
+        self.get(&format!("addresses/{account}/revocation")).await
     }
 
     pub async fn head(&self, id: HeadId) -> Answer<Option<HeadStatus>> {

@@ -104,6 +104,7 @@ pub(crate) fn router(
         .route("/v1/entries", post(entries_by_id).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)))
         .route("/v1/addresses/{address}/entries", get(entries_by_address))
         .route("/v1/addresses/{address}/deposits/{tag}", get(tagged_deposits))
+        .route("/v1/addresses/{address}/revocation", get(revocation))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_BYTES))
         .layer(from_fn_with_state(app.service.clone(), crate::stamp::stamp))
         .nest("/v1/admin", admin)
@@ -216,6 +217,10 @@ async fn tagged_deposits(
 ) -> Reply {
     offload(&app, &app.audit_threads, move |app| json(app.service.tagged_deposits((from, tag))?))
         .await
+}
+
+async fn revocation(State(app): Shared, Path(account): Path<Address>) -> Reply {
+    json(app.service.read(|ledger| ledger.revocation(&account))?)
 }
 
 async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {

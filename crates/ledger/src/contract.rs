@@ -6,7 +6,7 @@ use std::sync::Arc;
 use headwater_format::limits::{MAX_OUTPUTS, PAGE_OWNERS};
 use headwater_format::{
     Address, Amounts, AssetTotals, Certificate, Deposit, DepositId, Entry, EntryId, EventKind,
-    HeadAsset, HeadId, Header, List, ListRef, Manifest, Operation, Page, PublicKey, check_spend,
+    HeadAsset, HeadId, Header, List, ListRef, Manifest, Operation, Page, PublicKey,
 };
 use headwater_mutants::mutant;
 
@@ -52,7 +52,7 @@ impl Plan {
         candidate: &Candidate,
         height: u64,
     ) -> Result<Self, OfferError> {
-        check_spend(&candidate.transfer, height, |id| Some(state.entries.get(id)?.entry))?;
+        state.check_spend(candidate, height)?;
         Ok(Self {
             height,
             head_id: candidate.head().unwrap_or_default(),
@@ -80,8 +80,11 @@ impl Plan {
         let Self { height, head_id: head, .. } = self;
         let (id, transfer) = (candidate.id, candidate.transfer.clone());
         state.add_transfer(id, height);
-        for &input in &transfer.body.inputs {
+        for &input in transfer.body.money_inputs() {
             state.set_entry(input, None);
+        }
+        if let Some(rekey) = transfer.body.rekey() {
+            state.revoke(rekey.account, height);
         }
         let payouts: Vec<_> = (self.payouts.into_iter())
             .map(|(reason, entry)| Payout {
@@ -141,9 +144,8 @@ impl<'a> Planner<'a> {
             Operation::Fanout { page, .. } => self.fan_out(page)?,
             Operation::Amend { manifest } => self.amend(manifest)?,
             Operation::Payout { number, list, .. } => self.pay_list(*number, list)?,
-            Operation::Rekey(_) | Operation::Link(_) => {
-                unreachable!("a candidate's shape is checked")
-            }
+            Operation::Rekey(_) => return Ok(()),
+            Operation::Link(_) => unreachable!("a candidate's shape is checked"),
         });
         Ok(())
     }

@@ -16,6 +16,7 @@ mod mining;
 mod offer;
 mod query;
 mod queue;
+mod revocations;
 mod state;
 mod tags;
 #[cfg(feature = "testkit")]
@@ -33,5 +34,6 @@ pub use fork::{Erased, Rollback};
 pub use headwater_format::BY_HAND_BLOCK_MS;
 pub use offer::{Offered, Screened, Unverified, Witnessed};
 pub use query::{DepositStatus, EntryCursor, EntryPage, HeadStatus, Supply, TransferStatus};
+pub use revocations::{FREE_REVOCATIONS_PER_BLOCK, Revocation};
 pub use state::DepositState;
 pub use window::Held;

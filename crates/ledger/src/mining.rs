@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::contract::Plan;
 use crate::queue::{Queue, Rank};
-use crate::{Block, Candidate, Ledger, Rules};
+use crate::{Block, Candidate, FREE_REVOCATIONS_PER_BLOCK, Ledger, Rules};
 
 impl Ledger {
     /// Makes the next block from the best-paying valid transfers.
@@ -43,18 +43,21 @@ impl Ledger {
         let mut bids: BTreeSet<Rank> = queue.ranks().collect();
         // Disputes run last, or one close would cancel any number of dear `Sync`s unpaid.
         let (mut disputes, mut void) = (BTreeSet::new(), BTreeSet::new());
-        let mut left_out_fee = 0;
+        let (mut left_out_fee, mut free_room) = (0, FREE_REVOCATIONS_PER_BLOCK);
         while let Some(rank) = bids.pop_first() {
             let candidate = queue.get(rank);
             if queue.suspenders(candidate).any(|dispute| !void.contains(&dispute)) {
                 continue;
             }
             let Some(plan) = self.plan_at_turn(candidate, queue) else { continue };
-            if room == 0 || flood_fee.is_some_and(|fee| fee >= candidate.fee()) {
+            let is_free = candidate.fee() == 0;
+            let is_full = room == 0 || (is_free && free_room == 0);
+            if is_full || flood_fee.is_some_and(|fee| fee >= candidate.fee()) {
                 left_out_fee = candidate.fee();
                 break;
             }
             room -= 1;
+            free_room -= usize::from(is_free);
             if candidate.disputed_head().is_some() {
                 disputes.insert(rank);
                 continue;

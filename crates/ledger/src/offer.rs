@@ -120,7 +120,8 @@ impl Ledger {
     pub(crate) fn check_limits(&self, candidate: &Candidate) -> Result<(), OfferError> {
         let (limit_bytes, least) = (self.config.max_tx_bytes, self.config.min_fee);
         require(candidate.byte_len <= limit_bytes as usize, OfferError::TooLarge { limit_bytes })?;
-        require(candidate.fee() >= least, OfferError::FeeTooLow { least })
+        let pays_enough = candidate.fee() >= least || self.state.needs_no_fee(candidate);
+        require(pays_enough, OfferError::FeeTooLow { least })
     }
 
     fn known(&self, candidate: &Candidate) -> Option<Offered> {

@@ -141,7 +141,8 @@ impl Queue {
             to_outbid.extend(self.suspended_by(candidate));
         }
         let least_fee = to_outbid.iter().fold(1u64, |sum, rank| sum.saturating_add(rank.fee.0));
-        require(candidate.fee() >= least_fee, OfferError::Outbid { least_fee })?;
+        let outbids = to_outbid.is_empty() || candidate.fee() >= least_fee;
+        require(outbids, OfferError::Outbid { least_fee })?;
         let has_room = rules >= Rules::V3 || self.has_room_to_absorb(candidate, &rivals);
         require(has_room, Violation::TooManyUncredited)?;
         Ok(rivals)

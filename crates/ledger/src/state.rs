@@ -109,6 +109,7 @@ pub(crate) enum Change {
     Entry(EntryId, Option<LedgerEntry>),
     Head(HeadId, Option<HeadRecord>),
     Deposit(DepositId, Option<DepositRecord>),
+    Revocation(Address),
     Number(HeadId, u64),
     Absorption(HeadId, u64),
     Event(EventKey),
@@ -158,6 +159,8 @@ pub(crate) struct State {
     /// Each address's entries of each asset, largest first.
     #[borsh(skip)]
     pub by_address: BTreeSet<AddressKey>,
+    /// The accounts whose keys are revoked, with the height of that.
+    pub revocations: BTreeMap<Address, u64>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
     /// By head and height, the header that each block raised it to.
     numbers: BTreeMap<(HeadId, u64), Raised>,
@@ -241,6 +244,11 @@ impl State {
         self.changes.push(Change::Entry(id, old));
     }
 
+    pub fn revoke(&mut self, account: Address, height: u64) {
+        self.revocations.insert(account, height);
+        self.changes.push(Change::Revocation(account));
+    }
+
     pub fn set_head(&mut self, id: HeadId, new: HeadRecord) {
         let old = self.swap_head(id, Some(new));
         self.changes.push(Change::Head(id, old));
@@ -288,6 +296,7 @@ impl State {
                 Change::Entry(id, old) => _ = self.swap_entry(id, old),
                 Change::Head(id, old) => _ = self.swap_head(id, old),
                 Change::Deposit(id, old) => _ = self.swap_deposit(id, old),
+                Change::Revocation(account) => _ = self.revocations.remove(&account),
                 Change::Number(head, height) => _ = self.numbers.remove(&(head, height)),
                 Change::Absorption(head, number) => _ = self.absorptions.remove(&(head, number)),
                 Change::Event(key) => _ = self.events.remove(&key),

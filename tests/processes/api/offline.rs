@@ -27,13 +27,13 @@ fn sign(folder: &Path, file: &str) -> String {
 #[tokio::test]
 async fn a_change_of_key_is_signed_offline_in_advance_and_takes_effect_once() {
     let net = Net::funded(spec(2)).await;
-    let Shell { folder, node, .. } = Shell::at(&net, 0);
+    let Shell { folder, node, ledger, .. } = Shell::at(&net, 0);
     let (desk, [new, newer]) =
         (account(&net, "old"), ["new", "newer"].map(|it| account(&net, it).account.unwrap()));
     net.pay(member(0), Output::new(100, desk)).await.unwrap();
     let pay =
         |key| format!("pay {} 1 --key {key}.key --from {desk} {node}", net.address(member(1)));
-    let send = format!("send 1.json {node}");
+    let send = format!("send 1.json {node} {ledger}");
     run(&folder, &format!("rekey {desk} --new-key {new} --prepare 1.json {node}"));
     assert_fails(&folder, &send, "not signed yet");
     assert_fails(&folder, "sign 1.json --key old.key --yes", "not the account's owner key");
@@ -53,8 +53,9 @@ async fn a_change_of_key_is_signed_offline_in_advance_and_takes_effect_once() {
     }
     assert_fails(&folder, &pay("old"), "nothing was paid");
     run(&folder, &pay("new"));
-    let rekey =
-        |account: Address, rest: &str| format!("rekey {account} {rest} --key funds.key {node}");
+    let rekey = |account: Address, rest: &str| {
+        format!("rekey {account} {rest} --key funds.key {node} {ledger}")
+    };
     for rekeys in [2, 3] {
         let report = run(&folder, &rekey(desk, &format!("--new-key {newer}")));
         assert_eq!(

@@ -105,7 +105,7 @@ async fn a_withdrawals_line_names_the_address_that_the_ledger_pays() {
     let owner = market.net.address(member(0));
     let [old, new] = [(); 2].map(|()| SecretKey::generate().public());
     let account = Address::new(owner.owner, Some(old));
-    market.pay(&format!("rekey {account} --new-key {new}")).unwrap();
+    market.pay(&format!("rekey {account} --new-key {new} --only head")).unwrap();
     market.pay(&format!("withdraw 0.40 --asset EUR --to {account}")).unwrap();
     let ledger = market.net.plan().ledger_url();
     let paid = format!("balance {owner} --on-ledger --asset EUR --ledger {ledger}");

@@ -28,7 +28,7 @@ impl Firm {
     pub fn as_owner(&self, arguments: &str) -> Result<Value, String> {
         let owner = self.net.folder(member(0)).join("funds.key");
         Desk::new(&self.net, self.folder.path())
-            .run(&format!("rekey {arguments} --key {}", owner.display()))
+            .run(&format!("rekey {arguments} --only head --key {}", owner.display()))
     }
 
     /// Gives the account the key `new.key`, and returns the configuration with that.

@@ -189,20 +189,6 @@ async fn an_order_from_after_the_settlement_stays_listed_and_is_paid_in_the_next
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replaced key spends on the main ledger")]
-async fn a_replaced_key_spends_nothing_on_the_main_ledger() {
-    let firm = firm_with_heads(1).await;
-    firm.run_in(0, &format!("rekey {} --no-key --key {}", firm.account, firm.owner_key())).unwrap();
-    let entry = headwater_format::Entry::new(500, firm.account);
-    let inputs = firm.net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap();
-    let old_key = headwater_files::read_key(&firm.folder.path().join("desk.key")).unwrap();
-    let mut theft = headwater_format::Body::new(inputs, vec![Output::new(400, firm.payee)]);
-    theft.fee = 100;
-    let offered = firm.net.ledger_client().offer(&theft.sign([&old_key])).await;
-    assert!(offered.is_err(), "known issue: a replaced key spends on the main ledger");
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: an undated order that failed is paid once it has a date")]
 async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
     let firm = firm_with_heads(2).await;

@@ -127,7 +127,8 @@ fn block_use(block: &Block) -> BlockUse {
             Some(Operation::Amend { .. }) => "amend",
             Some(Operation::Payout { .. }) => "payout",
             Some(Operation::Fanout { .. }) => "fanout",
-            Some(Operation::Rekey(_) | Operation::Link(_)) => "only for a head",
+            Some(Operation::Rekey(_)) => "revocation",
+            Some(Operation::Link(_)) => "only for a head",
         };
         *used.operations.entry(name.to_owned()).or_default() += 1;
         used.largest_tx_bytes = used.largest_tx_bytes.max(encoded_len(&**transfer));

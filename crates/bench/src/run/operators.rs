@@ -231,7 +231,8 @@ impl Operators {
         let account = account.as_str().context("the wallet has no account")?;
         std::fs::remove_file(folder.join(KEY_FILE))?;
         write_key(&folder.join(KEY_FILE), key)?;
-        let command = format!("rekey {account} --new-key {} --key funds.key", key.public());
+        let command =
+            format!("rekey {account} --new-key {} --only head --key funds.key", key.public());
         firm.ask(stage, &command).await.map(drop)
     }
 

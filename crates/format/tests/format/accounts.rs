@@ -194,7 +194,8 @@ fn the_main_ledger_takes_nothing_that_exists_only_in_heads() {
         Body { operation: Some(Box::new(Operation::Deposit(terms))), ..pay(1, fresh()) }
     };
     let shape = |body: Body| check_shape(&body.sign([&key(1)]), Venue::MainLedger);
-    for body in [rekey(desk(), None, None, 1), noted(0), pay(1, sub), deposit(desk(), sub)] {
+    let new_key = rekey(desk(), Some(key(3).public()), None, 1);
+    for body in [new_key, noted(0), pay(1, sub), deposit(desk(), sub)] {
         assert_eq!(shape(body), Err(Flaw::NotForMainLedger.into()));
     }
     assert_eq!(shape(deposit(sub, desk())), Ok(()));

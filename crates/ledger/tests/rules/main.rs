@@ -10,6 +10,7 @@ mod histories;
 mod limits;
 mod lists;
 mod queue;
+mod revocations;
 mod rivals;
 mod rollbacks;
 mod tags;
