@@ -1,4 +1,3 @@
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,12 +10,12 @@ use headwater_format::{self as format, Address, EntryId, HeadAddress, TransferId
 use headwater_wallet::engine::Action;
 use serde::Serialize;
 use serde_json::json;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::client::{
     AssetArg, Member, NodeArgs, PayerArgs, Payment, amount, amount_in, naming_stalls,
 };
-use super::pay::{File, Reading};
+use super::pay::{File, Reading, Saved};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -67,12 +66,16 @@ struct Report {
 pub fn run(args: Args, out: Output) -> Result<()> {
     args.asset.check_usage(args.amount.as_deref())?;
     if let Some(path) = &args.csv {
-        // They become final in order.
-        let follow = async |member: &Member, saved: BTreeSet<(u64, TransferId)>| {
-            let last = saved.last().map(|it| it.0).filter(|_| !args.no_wait);
-            for &(snapshot, id) in saved.iter().filter(|it| Some(it.0) == last) {
+        let follow = async |member: &Member, saved: Saved| {
+            let last = saved.keys().next_back().map_or(0, |it| it.0);
+            // Headers show lists paid in order. The ledger may pay a later one first.
+            let first = if member.verifier.has_ledger() { 0 } else { last };
+            for ((snapshot, id), ids) in saved {
+                if snapshot < first || args.no_wait {
+                    continue;
+                }
                 let following = follow_proven(member, (snapshot, id), false, out);
-                await_payout(member, &args, last, following).await?;
+                await_payout(member, &args, (Some(snapshot), &ids), following, out).await?;
             }
             Ok(())
         };
@@ -120,7 +123,9 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
             EntryId::of_listed(member.verifier.head(), progress.number, payment.place.unwrap_or(0));
         Ok(progress)
     };
-    let withdrawal = await_payout(&member, args, payment.answer.snapshot, following).await?;
+    let id = args.payer.id().map(String::from);
+    let saved = (payment.answer.snapshot, id.as_slice());
+    let withdrawal = await_payout(&member, args, saved, following, out).await?;
     payment.answer.is_final = withdrawal.as_ref().is_none_or(|it| it.is_final);
     let text = format!(
         "{}\n{}\ntransfer {}",
@@ -153,9 +158,20 @@ async fn follow_proven(
 async fn await_payout(
     member: &Member,
     args: &Args,
-    snapshot: Option<u64>,
+    (snapshot, ids): (Option<u64>, &[String]),
     following: impl Future<Output = Result<WithdrawalProgress>>,
+    out: Output,
 ) -> Result<Option<WithdrawalProgress>> {
+    let payables = async || {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let patience = args.payer.head_patience();
+        let book = args.payer.engine(member, Instant::now() + patience, out).await?;
+        let looks = ids.iter().map(|id| args.payer.request(id, Action::Look)).collect();
+        let reports = book.run(looks, patience, |_| {}).await?.into_iter().flatten();
+        anyhow::Ok(reports.filter_map(|it| it.payable(member.verifier.head())).collect())
+    };
     let following = async {
         let error = match following.await {
             Ok(progress) => return Ok(Some(progress)),
@@ -164,7 +180,10 @@ async fn await_payout(
         match error.downcast_ref() {
             Some(&Error::Api(ApiError { history_from: Some(first), .. }))
                 if snapshot < Some(first)
-                    && member.verifier.shows_all_paid_before(&member.client, first).await? =>
+                    && member
+                        .verifier
+                        .shows_old_ones_paid(&member.client, first, &payables().await?)
+                        .await? =>
             {
                 Ok(None)
             }
@@ -175,7 +194,7 @@ async fn await_payout(
     followed.context("it is not final yet").flatten().map_err(|error| {
         let advice = match error.downcast_ref() {
             Some(Error::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
-                "the withdrawal was saved too long ago to be followed: look for it on the main ledger"
+                "the withdrawal was saved too long ago to be followed: look for it on the main ledger, as --ledger does"
             }
             _ => "the withdrawal is saved, and will be paid; run the same command again to follow it",
         };

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
-    Account, Address, Answer, Body, EntryId, Hash, HeadId, Offered, Output, PublicKey, SecretKey,
-    Transfer, TransferId, Unproven, Witness, encode,
+    Account, Address, Answer, Body, Entry, EntryId, Hash, HeadId, Offered, Output, PublicKey,
+    SecretKey, Transfer, TransferId, Unproven, Witness, encode,
 };
 
 use crate::{Bar, IdHash, Listing, Pocket, Record, Refusal, Reply, Task, Wanted};
@@ -132,6 +132,8 @@ pub enum Question {
         snapshot: u64,
         accounts: Hash,
     },
+    /// For the main ledger: what final blocks have paid under these ids of withdrawals.
+    PaidOut(Vec<EntryId>),
 }
 
 #[derive(Debug, Clone)]
@@ -161,6 +163,8 @@ pub enum Event {
     /// That certificate's count of withdrawals, and how many are paid for good, as it lists them.
     /// None if no member gives it.
     Payouts(Option<(u64, u64)>),
+    /// One for each id that was asked about, or none at all if the ledger does not answer.
+    PaidOut(Vec<Option<Entry>>),
     TakeOver,
     StandBy,
 }

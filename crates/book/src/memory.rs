@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId, TransferId};
 
 use crate::old::Memos;
-use crate::payouts::Payouts;
+use crate::payouts::{Break, Payouts, Slots};
 use crate::{IdHash, Scope, Source, Vouches, short_hash};
 
 /// Bounds what a thief could have a wallet keep. A wallet that then misses its own vouches again.
@@ -17,13 +17,13 @@ const MAX_VOUCHES: usize = 64;
 const MAX_INTAKES: usize = 1024;
 
 /// Reads a list that rows of release 0.8.0 end without.
-pub(crate) fn empty_at_the_end<T: BorshDeserialize>(
+pub(crate) fn empty_at_the_end<T: BorshDeserialize + Default>(
     reader: &mut impl io::Read,
-) -> io::Result<Vec<T>> {
+) -> io::Result<T> {
     let mut first = [0];
     match reader.read(&mut first)? {
-        0 => Ok(Vec::new()),
-        _ => Vec::deserialize_reader(&mut io::Read::chain(&first[..], reader)),
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut io::Read::chain(&first[..], reader)),
     }
 }
 
@@ -51,6 +51,10 @@ pub(crate) struct Memory {
     pub whole_through: Vec<Spot>,
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub gaps: Vec<Gap>,
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub breaks: Vec<Break>,
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub slots: Slots,
 }
 
 /// Links of a book in this head are gone, between these two snapshots.

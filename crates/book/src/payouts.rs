@@ -1,14 +1,21 @@
-//! How far the main ledger has paid the wallet's withdrawals for good. It pays them in order.
+//! Which of the wallet's withdrawals the main ledger has paid for good.
 //!
-//! Another signed chain may have given the same numbers to other withdrawals. So a header speaks only
-//! for those that the wallet had read when it saw its book proven under that header.
+//! The ledger's own entry shows that of one withdrawal. A header shows it of all that it lists no more,
+//! which serves for long histories, and while the ledger is down. But another signed chain may have
+//! given the same numbers to other withdrawals. So a header speaks only for those from which an
+//! unbroken chain of links leads to the book's record under that header.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::Hash;
+use headwater_format::limits::MAX_UNPAID;
+use headwater_format::{Hash, HeadId};
 use headwater_mutants::mutant;
 
+use crate::memory::Memory;
 use crate::{Payout, Proven, Question, Record};
 
+/// What headers have shown since the book's last break.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payouts {
     pub marks: Marks,
@@ -38,9 +45,53 @@ pub(crate) struct Witness {
     below: u64,
 }
 
+/// What the wallet has read since may be of another chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Break {
+    /// No later header speaks for withdrawals up to this snapshot.
+    through: u64,
+    marks: Marks,
+}
+
+/// One withdrawal or one list, in one signed chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Slot {
+    pub head: HeadId,
+    pub number: u64,
+    pub snapshot: u64,
+}
+
+/// Each has a bit for each place in a list. A single withdrawal has place 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Places {
+    pub ordered: u128,
+    pub paid: u128,
+    /// The ledger has paid another withdrawal under this number.
+    pub lost: u128,
+}
+
+/// The withdrawals that no header has shown paid, with what the ledger says of them.
+pub(crate) type Slots = BTreeMap<Slot, Places>;
+
+impl Places {
+    pub fn bit(place: Option<u8>) -> u128 {
+        1 << place.unwrap_or(0)
+    }
+
+    pub fn open(self) -> u128 {
+        self.ordered & !(self.paid | self.lost)
+    }
+}
+
 impl Witness {
     pub fn question(self) -> Question {
         Question::Payouts { snapshot: self.snapshot, accounts: self.accounts }
+    }
+}
+
+impl Marks {
+    fn show_paid(&self, number: Option<u64>, snapshot: u64) -> bool {
+        number.is_some_and(|it| it < self.final_below) || snapshot <= self.final_through
     }
 }
 
@@ -51,14 +102,6 @@ impl Payouts {
 
     pub fn witness(&self) -> Option<Witness> {
         self.witness
-    }
-
-    pub fn follow(&mut self, record: &Record) {
-        if record.is_withdrawn() && record.head.is_none() {
-            let through = &mut self.marks.awaited_through;
-            *through = record.snapshot.unwrap_or(1).max(*through);
-            self.awaited_below = record.withdrawal.map_or(0, |it| it + 1).max(self.awaited_below);
-        }
     }
 
     /// The book has been read up to this record.
@@ -82,14 +125,104 @@ impl Payouts {
         }
     }
 
-    /// A record with no snapshot is older than every sample. An earlier head paid all as it settled.
-    pub fn of(&self, record: &Record) -> Option<Payout> {
-        let is_final = record.head.is_some()
-            || record.withdrawal.is_some_and(|number| number < self.marks.final_below)
-            || record.snapshot.unwrap_or(1) <= self.marks.final_through
-            || mutant("wallet-calls-withdrawals-final");
+    /// The header of the wallet's newest withdrawal had no room to list any below this.
+    fn crowded_out_below(&self) -> u64 {
+        self.awaited_below.saturating_sub(MAX_UNPAID as u64)
+    }
+}
+
+impl Memory {
+    /// Returns its slot, if the ledger is to be asked about it.
+    pub fn follow_payout(&mut self, record: &Record) -> Option<Slot> {
+        if !record.is_withdrawn() {
+            return None;
+        }
+        let (slot, snapshot) = (self.slot_of(record), record.snapshot.unwrap_or(1));
+        if record.head.is_none() {
+            if self.break_after(record.withdrawal, snapshot).is_none() {
+                let Payouts { marks, awaited_below, .. } = &mut self.payouts;
+                marks.awaited_through = snapshot.max(marks.awaited_through);
+                *awaited_below = record.withdrawal.map_or(0, |it| it + 1).max(*awaited_below);
+            }
+            if !self.header_shows_paid(record.withdrawal, snapshot) {
+                self.slots.entry(slot?).or_default().ordered |= Places::bit(record.place);
+            }
+        }
+        let open = self.slots.get(&slot?)?.open();
+        slot.filter(|_| open & Places::bit(record.place) != 0)
+    }
+
+    /// Keeps the slots few. Unless the ledger has answered, a header will do for one that is crowded out.
+    pub fn drop_slots_that_headers_cover(&mut self) {
+        let (mut slots, mut before) = (std::mem::take(&mut self.slots), None);
+        slots.retain(|&Slot { head, number, snapshot }, places| {
+            let is_crowded_out = number < self.payouts.crowded_out_below()
+                && self.break_after(Some(number), snapshot).is_none()
+                && places.open() == places.ordered;
+            let has_twin = before.replace((head, number)) == Some((head, number));
+            head != self.head
+                || has_twin
+                || places.lost != 0
+                || !(is_crowded_out || self.header_shows_paid(Some(number), snapshot))
+        });
+        self.slots = slots;
+    }
+
+    pub fn note_break(&mut self) {
+        let old = std::mem::take(&mut self.payouts);
+        let final_below = old.marks.final_below.max(old.crowded_out_below());
+        let through = old.marks.awaited_through;
+        if through > self.breaks.last().map_or(0, |it| it.through) {
+            self.breaks.push(Break { through, marks: Marks { final_below, ..old.marks } });
+        }
+        self.payouts.marks = Marks { final_below: 0, sample: None, ..old.marks };
+    }
+
+    /// An earlier head paid all of its own chain as it settled, and the rest have kept their slots.
+    pub fn payout_of(&self, record: &Record) -> Option<Payout> {
         let has_payout =
             record.is_withdrawn() || (record.is_paid() && mutant("wallet-gives-payments-a-payout"));
-        has_payout.then_some(Payout { number: record.withdrawal, place: record.place, is_final })
+        has_payout.then(|| {
+            let (number, place) = (record.withdrawal, record.place);
+            let places = self.slot_of(record).and_then(|it| self.slots.get(&it));
+            let is_final = match places {
+                _ if mutant("wallet-calls-withdrawals-final") => true,
+                Some(it) if it.paid & Places::bit(place) != 0 => true,
+                Some(it) if it.lost != 0 => false,
+                _ if record.head.is_some() => places.is_none(),
+                _ => self.header_shows_paid(number, record.snapshot.unwrap_or(1)),
+            };
+            Payout { number, place, is_final }
+        })
+    }
+
+    /// For the journal of the next head: those that may not be of the chain on which this one settled.
+    pub fn slots_in_doubt(&self) -> Slots {
+        let mut slots = self.slots.clone();
+        slots.retain(|it, places| {
+            let is_of_last_chain = it.head == self.head
+                && self.has_ended
+                && places.lost == 0
+                && self.break_after(Some(it.number), it.snapshot).is_none();
+            places.paid != places.ordered
+                && !is_of_last_chain
+                && !mutant("wallet-takes-a-settlement-for-a-payout")
+        });
+        slots
+    }
+
+    fn slot_of(&self, record: &Record) -> Option<Slot> {
+        let (head, snapshot) = (record.head.unwrap_or(self.head), record.snapshot.unwrap_or(1));
+        Some(Slot { head, number: record.withdrawal?, snapshot })
+    }
+
+    /// The ledger cannot be asked about a withdrawal whose number an older release did not note.
+    fn break_after(&self, number: Option<u64>, snapshot: u64) -> Option<&Break> {
+        number.and(self.breaks.iter().find(|it| snapshot <= it.through))
+    }
+
+    fn header_shows_paid(&self, number: Option<u64>, snapshot: u64) -> bool {
+        let marks = self.break_after(number, snapshot).map_or(&self.payouts.marks, |it| &it.marks);
+        marks.show_paid(number, snapshot)
     }
 }

@@ -1,6 +1,6 @@
 //! Callers' requests, and the replies to them.
 
-use headwater_format::{Address, Answer, HeadId, TransferId};
+use headwater_format::{Address, Answer, Entry, EntryId, HeadId, TransferId};
 
 use crate::{Ending, IdHash, Order, Scope, SeriesId};
 
@@ -96,6 +96,22 @@ pub struct Report {
     pub is_unlisted: bool,
     /// Transfers that have paid under this id besides its ending, as a thief's can.
     pub other_payments: Vec<TransferId>,
+}
+
+/// The entry that the main ledger is to make for a withdrawal.
+pub type Payable = (EntryId, Entry);
+
+impl Report {
+    /// None unless it is a saved withdrawal whose number is known. `head` is the journal's.
+    pub fn payable(&self, head: HeadId) -> Option<Payable> {
+        let State::Ended { payout: Some(payout), .. } = self.state else { return None };
+        let id = EntryId::of_listed(
+            self.head.unwrap_or(head),
+            payout.number?,
+            payout.place.unwrap_or(0),
+        );
+        Some((id, self.order.as_ref()?.output.entry()))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -138,6 +138,13 @@ impl Entry {
     /// Where an address's kind would be, this says that an asset comes first. The coin has none.
     pub const ASSET_TAG: u8 = 4;
 
+    /// Whether the main ledger makes this entry for that withdrawal. If the head has replaced the key
+    /// of its address, the owner alone is paid.
+    pub fn pays_out(&self, withdrawal: &Self) -> bool {
+        let address = Address::owner_only(withdrawal.address.owner);
+        [*withdrawal, Self { address, ..*withdrawal }].contains(self)
+    }
+
     /// Of the coin.
     pub const fn new(amount: u64, address: Address) -> Self {
         Self { amount, address, asset: Asset::COIN }

@@ -279,9 +279,22 @@ impl LedgerClient {
 
     /// [`Self::entry`] for each id, in order.
     pub async fn entries_by_id(&self, ids: &[EntryId]) -> Answer<Vec<Option<LedgerEntry>>> {
+        self.for_each_id("entries", ids).await
+    }
+
+    /// For each id, the entry that a final block has made for that withdrawal, spent or not.
+    pub async fn paid_withdrawals(&self, ids: &[EntryId]) -> Answer<Vec<Option<Entry>>> {
+        self.for_each_id("withdrawals", ids).await
+    }
+
+    async fn for_each_id<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        ids: &[EntryId],
+    ) -> Answer<Vec<T>> {
         let mut found = Vec::with_capacity(ids.len());
         for ids in ids.chunks(MAX_ENTRIES) {
-            found.append(&mut self.ask(Method::POST, "entries", |it| it.json(ids)).await?);
+            found.append(&mut self.ask(Method::POST, path, |it| it.json(ids)).await?);
         }
         Ok(found)
     }

@@ -102,6 +102,10 @@ pub(crate) fn router(
         .route("/v1/deposits/{id}", get(deposit))
         .route("/v1/entries/{id}", get(entry))
         .route("/v1/entries", post(entries_by_id).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)))
+        .route(
+            "/v1/withdrawals",
+            post(paid_withdrawals).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)),
+        )
         .route("/v1/addresses/{address}/entries", get(entries_by_address))
         .route("/v1/addresses/{address}/deposits/{tag}", get(tagged_deposits))
         .route("/v1/addresses/{address}/revocation", get(revocation))
@@ -231,6 +235,16 @@ async fn entries_by_id(State(app): Shared, body: Bytes) -> Reply {
     offload(&app, &app.audit_threads, move |app| {
         let ids: Vec<EntryId> = parse(&body)?;
         json(app.service.read(|ledger| ids.iter().map(|id| ledger.entry(id)).collect::<Vec<_>>())?)
+    })
+    .await
+}
+
+/// Each may take a read of the archive, so the lock is not kept between them.
+async fn paid_withdrawals(State(app): Shared, body: Bytes) -> Reply {
+    offload(&app, &app.audit_threads, move |app| {
+        let ids: Vec<EntryId> = parse(&body)?;
+        let paid = ids.iter().map(|id| app.service.read(|ledger| ledger.paid_withdrawal(id)));
+        json(paid.collect::<Result<Vec<_>, _>>()?)
     })
     .await
 }

@@ -74,6 +74,11 @@ async fn a_withdrawal_is_final_with_its_block_whether_or_not_it_is_spent() {
             ledger.client.withdrawal_is_final(head.id, 0, None).await.unwrap(),
             Some(is_final)
         );
+        let paid = ledger.client.paid_withdrawals(&[EntryId::of_withdrawal(head.id, 0)]).await;
+        assert_eq!(
+            paid.unwrap()[0].map(|it| it.address),
+            is_final.then(|| testkit::address(&payee))
+        );
     }
     assert_eq!(ledger.client.withdrawal_is_final(head.id, 1, None).await.unwrap(), None);
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    BlockRef, DepositId, EventKind, Hash, HeadId, Operation, PublicKey, TransferId, decode, encode,
+    BlockRef, DepositId, Entry, EntryId, EventKind, Hash, HeadId, Operation, PublicKey, TransferId,
+    decode, encode,
 };
 
 use crate::state::{Change, DepositRecord, EventKey};
@@ -41,6 +42,7 @@ pub(crate) enum Key {
     Deposit(DepositId),
     Tagged(PublicKey, DepositId),
     Event(EventKey),
+    Withdrawal(EntryId),
 }
 
 impl Key {
@@ -55,6 +57,7 @@ impl Key {
             Self::TransferHeight(id) => encode(&(b't', id)),
             Self::Deposit(id) => encode(&(b'd', id)),
             Self::Tagged(tag, id) => encode(&(b'g', tag, id)),
+            Self::Withdrawal(id) => encode(&(b'w', id)),
             Self::Event((head, height, place)) => {
                 encode(&(b'e', head, height.to_be_bytes(), (place as u64).to_be_bytes()))
             }
@@ -153,6 +156,9 @@ impl Ledger {
         for (key, kind) in self.state.events.iter().filter(|((_, height, _), _)| *height < below) {
             put(Key::Event(*key), encode(&(key, kind)));
         }
+        for paid in self.state.withdrawals.values().filter(|paid| paid.height < below) {
+            put(Key::Withdrawal(paid.id), encode(&paid.entry));
+        }
         let credited = self.finally_credited();
         let has_ended = |record: &DepositRecord| match record.state {
             // The rules must know a dropped one, as its inputs may come back.
@@ -184,6 +190,7 @@ impl Ledger {
         state.transfer_heights.retain(|_, height| *height >= below);
         state.tagged_deposits.retain(|(_, id)| state.transfer_heights.contains_key(id));
         state.events.retain(|(_, height, _), _| *height >= below);
+        state.withdrawals.retain(|_, paid| paid.height >= below);
         // The last credited one has the running total.
         state.absorptions.retain(|(head, number), _| number + 1 >= credited[head]);
         state.forget_headers_replaced_by(below);
@@ -258,6 +265,14 @@ impl Ledger {
             return self.retired.require(Key::BlockHash(height));
         }
         self.block(height).map(|block| block.hash)
+    }
+
+    /// The entry that a final block has made for a withdrawal, whether or not it is spent.
+    pub fn paid_withdrawal(&self, id: &EntryId) -> Option<Entry> {
+        match self.state.withdrawals.get(id) {
+            Some(paid) => (paid.height <= self.last_final().height).then_some(paid.entry),
+            None => self.retired.get(Key::Withdrawal(*id)),
+        }
     }
 
     pub(crate) fn transfer_height(&self, id: &TransferId) -> Option<u64> {

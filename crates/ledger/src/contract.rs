@@ -99,6 +99,11 @@ impl Plan {
         for (id, entry) in outputs.chain(payouts.iter().map(|payout| (payout.id, payout.entry))) {
             state.set_entry(id, Some(LedgerEntry { id, entry, height }));
         }
+        for &Payout { id, entry, reason, .. } in &payouts {
+            if matches!(reason, PayoutReason::Withdrawal { .. } | PayoutReason::Listed { .. }) {
+                state.add_withdrawal(LedgerEntry { id, entry, height });
+            }
+        }
         if let Some(record) = self.head {
             state.note_header(head, height, &record);
             state.set_head(head, record);

@@ -72,6 +72,9 @@ pub struct HeadStatus {
     /// Final blocks have paid every withdrawal below this number.
     #[serde(default)]
     pub final_withdrawals: u64,
+    /// The same, but for `final_unpaid_lists`.
+    #[serde(default)]
+    pub final_withdrawals_but_lists: u64,
     /// The numbers of the lists that wait for a `Payout`: at the tip, and after the last final block.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unpaid_lists: Vec<u64>,
@@ -94,7 +97,13 @@ impl HeadStatus {
         let is_paid = number < self.certificate.header.withdrawals.count
             && !is_anothers
             && !self.unpaid_lists.contains(&number);
-        is_paid.then_some(number < self.final_withdrawals)
+        is_paid.then_some(self.has_paid_for_good(number))
+    }
+
+    /// Whichever withdrawal the ledger has under that number.
+    pub fn has_paid_for_good(&self, number: u64) -> bool {
+        number < self.final_withdrawals.max(self.final_withdrawals_but_lists)
+            && !self.final_unpaid_lists.contains(&number)
     }
 }
 
@@ -214,7 +223,8 @@ impl Ledger {
             blocks_left,
             settled_height,
             paid_pages: self.paid_pages(id).count() as u64,
-            final_withdrawals: for_good.withdrawals,
+            final_withdrawals: for_good.lists.first().copied().unwrap_or(for_good.withdrawals),
+            final_withdrawals_but_lists: for_good.withdrawals,
             unpaid_lists: head.lists.keys().copied().collect(),
             final_unpaid_lists: for_good.lists,
         })

@@ -90,7 +90,7 @@ pub(crate) struct Absorption {
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Raised {
     pub number: u64,
-    /// See [`HeadRecord::withdrawals_paid`].
+    /// Their count. All but `lists` are paid.
     pub withdrawals: u64,
     pub lists: Vec<u64>,
 }
@@ -115,6 +115,7 @@ pub(crate) enum Change {
     Event(EventKey),
     Page(HeadId, u64),
     Transfer(TransferId),
+    Withdrawal(EntryId),
 }
 
 /// Where the money is. Kept with each write, so that no reader has to add up the state.
@@ -176,6 +177,8 @@ pub(crate) struct State {
     pub events: BTreeMap<EventKey, EventKind>,
     pub paid_pages: BTreeSet<(HeadId, u64)>,
     pub transfer_heights: BTreeMap<TransferId, u64>,
+    /// The entries that withdrawals have made, spent or not.
+    pub withdrawals: BTreeMap<EntryId, LedgerEntry>,
     changes: Vec<Change>,
     #[borsh(skip)]
     pub totals: Totals,
@@ -203,7 +206,8 @@ impl State {
     }
 
     pub fn note_header(&mut self, head: HeadId, height: u64, record: &HeadRecord) {
-        let (number, withdrawals) = (record.certificate.number(), record.withdrawals_paid());
+        let (number, withdrawals) =
+            (record.certificate.number(), record.certificate.header.withdrawals.count);
         let raised = Raised { number, withdrawals, lists: record.lists.keys().copied().collect() };
         if raised != self.raised_at(head, height) {
             self.numbers.insert((head, height), raised);
@@ -285,6 +289,11 @@ impl State {
         self.changes.push(Change::Transfer(id));
     }
 
+    pub fn add_withdrawal(&mut self, paid: LedgerEntry) {
+        self.withdrawals.insert(paid.id, paid);
+        self.changes.push(Change::Withdrawal(paid.id));
+    }
+
     /// The writes since the last call.
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
@@ -301,6 +310,7 @@ impl State {
                 Change::Absorption(head, number) => _ = self.absorptions.remove(&(head, number)),
                 Change::Event(key) => _ = self.events.remove(&key),
                 Change::Page(head, index) => _ = self.paid_pages.remove(&(head, index)),
+                Change::Withdrawal(id) => _ = self.withdrawals.remove(&id),
                 Change::Transfer(id) => _ = self.transfer_heights.remove(&id),
             }
         }

@@ -328,6 +328,11 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
             let answer = members.ask(ask).await.inspect_err(|why| debug!("no payouts: {why:#}"));
             Ok(Event::Payouts(answer.ok()))
         }
+        Question::PaidOut(ref ids) => {
+            let paid =
+                verifier.paid_out(ids).await.inspect_err(|why| debug!("no payouts: {why:#}"));
+            Ok(Event::PaidOut(paid.unwrap_or_default()))
+        }
     }
 }
 

@@ -1,7 +1,5 @@
 //! Paying every row of a file, once.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Journal;
 use headwater_files::read_text_up_to;
@@ -191,7 +189,7 @@ impl<'a> Batch<'a> {
 
     pub async fn pay(
         self,
-        follow: impl AsyncFnOnce(&Member, BTreeSet<(u64, TransferId)>) -> Result<()>,
+        follow: impl AsyncFnOnce(&Member, super::Saved) -> Result<()>,
         out: Output,
     ) -> Result<()> {
         let Self { rows, unit, payer, member, .. } = self;
@@ -218,10 +216,13 @@ impl<'a> Batch<'a> {
         outcomes.sort_by_key(|outcome| outcome.line);
         // Before the wait, as `claim --lists` needs this if the head ends meanwhile.
         let reported = report(rows, unit, &outcomes, out);
-        let followed =
-            follow(member, outcomes.iter().filter_map(|it| it.snapshot.zip(it.transfer)).collect())
-                .await;
-        reported.and(followed)
+        let mut saved = super::Saved::new();
+        for Outcome { id, snapshot, transfer, .. } in outcomes {
+            if let Some(place) = snapshot.zip(transfer) {
+                saved.entry(place).or_default().push(id.into());
+            }
+        }
+        reported.and(follow(member, saved).await)
     }
 }
 

@@ -4,7 +4,7 @@ mod review;
 mod sheet;
 mod spreadsheet;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -16,6 +16,9 @@ use super::client::{
 };
 use crate::output::Output;
 pub use doubts::Reading;
+
+/// The transfers that are saved, each with its snapshot, and with the ids that it pays.
+pub type Saved = BTreeMap<(u64, TransferId), Vec<String>>;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
 ///
@@ -55,11 +58,10 @@ pub struct File<'a> {
 }
 
 impl File<'_> {
-    /// `follow` gets the transfers that are saved, each with its snapshot.
     pub fn run(
         &self,
         (asset, payer, node): (&AssetArg, &PayerArgs, &NodeArgs),
-        follow: impl AsyncFnOnce(&Member, BTreeSet<(u64, TransferId)>) -> Result<()>,
+        follow: impl AsyncFnOnce(&Member, Saved) -> Result<()>,
         out: Output,
     ) -> Result<()> {
         let unit = &super::block_on(asset.look_up(payer.units(node)))?;

@@ -217,6 +217,18 @@ async fn a_withdrawal_is_not_final_because_a_rival_chain_has_paid_its_number() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_ledger_tells_a_command_that_a_withdrawal_in_lost_history_is_final() {
+    let (firm, liar) = firm_with_liar().await;
+    assert_eq!(command(&firm, &liar, "withdraw 7 --id out").unwrap()["final"], true);
+    pay(&firm, &liar, "rent", "").unwrap();
+    let first = pay(&firm, &liar, "power", "").unwrap()["snapshot"].as_u64().unwrap();
+    liar.tell(Lie::Pruned(first));
+    assert_refused(command(&firm, &liar, "withdraw 7 --id out"), "--ledger");
+    let withdraw = format!("withdraw 7 --id out --ledger {}", firm.net.plan().ledger_url());
+    assert_eq!(command(&firm, &liar, &withdraw).unwrap()["final"], true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn with_no_ledger_a_withdrawal_is_final_only_in_a_certificate() {
     let (mut firm, liar) = firm_with_liar().await;
     firm.config["ledger"] = json!(dead_url().await);

@@ -153,7 +153,14 @@ impl<R: Rows> Cache<R> {
         let (unread_head, has_hearsay) = ((!is_whole).then_some(its.head), its.has_hearsay);
         self.set_memory(&match is_next_head {
             true => {
-                Memory { told_early: its.told_early, has_hearsay, unread_head, ..Memory::new(head) }
+                let slots = its.slots_in_doubt();
+                Memory {
+                    slots,
+                    told_early: its.told_early,
+                    has_hearsay,
+                    unread_head,
+                    ..Memory::new(head)
+                }
             }
             false => its,
         })?;

@@ -48,7 +48,7 @@ impl<R: Rows> Engine<R> {
     ) -> io::Result<Reply> {
         let (mut record, finding) = self.judge(key, record, claim)?;
         // A crash can keep a record, and lose the memory that it is to be followed.
-        self.memory.payouts.follow(&record);
+        self.follow_payout(&record);
         if !matches!(finding, Finding::NeedsDate(_)) {
             record.id.get_or_insert_with(|| id.into());
         }

@@ -66,7 +66,7 @@ impl<R: Rows> Engine<R> {
         };
         if let Some(record) = record {
             let record = self.cache.add(key, record)?;
-            self.memory.payouts.follow(&record);
+            self.follow_payout(&record);
         }
         Ok(())
     }

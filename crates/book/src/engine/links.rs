@@ -86,6 +86,7 @@ impl<R: Rows> Engine<R> {
         (progress.through, progress.is_unfinished) = (position.snapshot.saturating_sub(1), true);
         progress.spot = progress.spot.start();
         self.memory.has_ended = false;
+        self.note_break_in(source);
         let head = self.head();
         self.memory.gaps.retain(|gap| source != Source::Book(Scope { head, account: gap.book }));
         self.set_gone(source, None);
@@ -96,11 +97,18 @@ impl<R: Rows> Engine<R> {
         if Some(source) == self.book() {
             self.forget_purses();
         }
+        self.note_break_in(source);
         let progress = self.sources.edit(source);
         // What was given up as unreadable has no other gap.
         let known = progress.gone_until_ms.filter(|_| progress.whole.is_some());
         progress.whole.get_or_insert((progress.position, progress.turn));
         self.set_gone(source, known.max(Some(until_ms)));
+    }
+
+    fn note_break_in(&mut self, source: Source) {
+        if source.scope().is_some_and(|it| it.head == self.head()) {
+            self.note_break();
+        }
     }
 
     fn move_to(&mut self, source: Source, position: Position) -> &mut Progress {

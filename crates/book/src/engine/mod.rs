@@ -27,6 +27,7 @@ mod tasks;
 mod tokens;
 mod turns;
 mod wholes;
+mod withdrawals;
 
 use std::collections::HashSet;
 use std::io;
@@ -38,14 +39,12 @@ use headwater_mutants::mutant;
 pub use self::formers::LateSweep;
 use crate::flights::Flights;
 use crate::memory::{Memory, Sources};
-use crate::payouts::Witness;
 use crate::*;
 use lines::Open;
 use preparing::Stage;
 
 /// How often the cache is made durable. A power cut costs this much reading.
 const SAVE_INTERVAL_MS: u64 = 1000;
-const PAYOUTS_INTERVAL_MS: u64 = 500;
 
 /// A question that is asked again and again, one at a time.
 #[derive(Default)]
@@ -98,8 +97,7 @@ pub struct Engine<R> {
     clock: signing::HeadClock,
     flights: Flights,
     setbacks: answers::Setbacks,
-    asked_witness: Option<Witness>,
-    payouts_due_ms: u64,
+    withdrawals: withdrawals::Withdrawals,
     counts: Counts,
     effects: Effects,
 }
@@ -137,14 +135,14 @@ impl<R: Rows> Engine<R> {
             clock: Default::default(),
             flights: Flights::default(),
             setbacks: Default::default(),
-            asked_witness: None,
-            payouts_due_ms: 0,
+            withdrawals: Default::default(),
             counts: Counts::default(),
             effects: Effects::default(),
         };
         engine.list_addresses();
         engine.review_doubts();
         engine.prepare_again();
+        engine.resume_payouts()?;
         tasks.into_iter().try_for_each(|task| engine.resume(task))?;
         Ok(engine)
     }
@@ -171,12 +169,8 @@ impl<R: Rows> Engine<R> {
                 self.on_offers(ticket, &open.assumed(Assumption::OneHonestAnswer))
             }
             Event::Clock { time_ms } => self.on_clock(time_ms),
-            Event::Payouts(answer) => {
-                if let Some((witness, (count, final_below))) = self.asked_witness.take().zip(answer)
-                {
-                    self.memory.payouts.advance(witness, count, final_below);
-                }
-            }
+            Event::Payouts(answer) => self.on_payouts(answer),
+            Event::PaidOut(entries) => self.on_paid_out(entries),
             Event::TakeOver => self.set_standing_by(false),
             Event::StandBy => self.set_standing_by(true),
         }
@@ -202,19 +196,6 @@ impl<R: Rows> Engine<R> {
         self.write(now_ms >= self.save_due_ms)?;
         self.effects.transfers = self.flights.take_due();
         Ok(std::mem::take(&mut self.effects))
-    }
-
-    /// A command follows its one withdrawal by itself.
-    fn ask_payouts(&mut self) {
-        let are_awaited = self.memory.payouts.are_awaited() && !self.is_command;
-        if are_awaited && self.now_ms >= self.payouts_due_ms {
-            self.payouts_due_ms = self.now_ms + PAYOUTS_INTERVAL_MS;
-            self.want_read_soon();
-            if self.asked_witness.is_none() {
-                self.asked_witness = self.memory.payouts.witness();
-                self.effects.questions.extend(self.asked_witness.map(Witness::question));
-            }
-        }
     }
 
     /// Makes the cache durable, and returns all that the order log still needs to hold.

@@ -169,7 +169,11 @@ impl<R: Rows> Engine<R> {
         let unusable = accounts().find(|it| {
             (*it == book || self.record_of(*it).book.is_none()) && !self.has_key_of(*it)
         });
-        self.memory.book = Some(book);
+        let left = self.memory.book.replace(book).filter(|it| *it != book);
+        // A closed book keeps its last link, unless the head has gone back to before it began.
+        if left.is_some_and(|it| self.record_of(it).last == TransferId::default()) {
+            self.note_break();
+        }
         let bar = match others.first() {
             // Nothing can be bound anew, so it reads them all.
             _ if self.is_settled() => {

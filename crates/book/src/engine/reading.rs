@@ -326,7 +326,7 @@ impl<R: Rows> Engine<R> {
         // It may yet give way to one that is read later.
         if !self.knows_all() {
             let record = self.cache.add(key, record)?;
-            self.memory.payouts.follow(&record);
+            self.follow_payout(&record);
             return Ok(());
         }
         self.end(key, record)

@@ -36,7 +36,7 @@ impl<R: Rows> Engine<R> {
             false => record,
         };
         let Record { ending, snapshot, .. } = record;
-        let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
+        let state = State::Ended { ending, snapshot, payout: self.memory.payout_of(&record) };
         let is_unlisted = record.order.as_ref().is_some_and(|it| self.is_unlisted(it.from));
         Report {
             head: record.head,

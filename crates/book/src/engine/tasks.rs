@@ -309,7 +309,7 @@ impl<R: Rows> Engine<R> {
         let mut record = self.cache.joined(key, record)?;
         self.memory.told_early.remove(&key);
         let Some(task) = self.forget(key).map(|it| it.task) else {
-            self.memory.payouts.follow(&record);
+            self.follow_payout(&record);
             return self.cache.set(key, &record);
         };
         self.wholes.note_ending(&task, &record);

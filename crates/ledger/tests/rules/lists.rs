@@ -1,6 +1,6 @@
 //! Lists of withdrawals.
 
-use headwater_format::{Asset, Entry, EventKind, List, ListRef, Operation};
+use headwater_format::{Asset, Entry, EntryId, EventKind, List, ListRef, Operation};
 use headwater_ledger::Violation;
 use headwater_mutants::with_mutant;
 
@@ -79,11 +79,16 @@ fn a_head_keeps_a_list_until_its_payout_is_final() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unpaid list hides later payouts")]
 fn a_withdrawal_behind_an_unpaid_list_is_final_with_its_block() {
     let mut world = waiting(list().reference(|_| false));
     world.mine(12);
     assert_eq!(world.ledger.balance(&stranger(2)), 5);
     let is_final = world.ledger.head_status(world.head.id).unwrap().withdrawal_is_final(1, None);
-    assert_eq!(is_final, Some(true), "known issue: an unpaid list hides later payouts");
+    assert_eq!(is_final, Some(true));
+    let (head, paid) = (world.head.id, |world: &World, id| world.ledger.paid_withdrawal(&id));
+    assert_eq!(paid(&world, EntryId::of_withdrawal(head, 1)), Some(to_stranger(2, 5)));
+    world.run(payout(&world, 0, list()));
+    assert_eq!(paid(&world, EntryId::of_listed(head, 0, 1)), None, "its block is not final");
+    world.mine(10);
+    assert_eq!(paid(&world, EntryId::of_listed(head, 0, 1)), Some(to_stranger(1, 4)));
 }

@@ -57,6 +57,10 @@ pub struct Head {
     deposits: u64,
     /// So many withdrawals are paid for good.
     pub paid_out: u64,
+    /// But for this list, which nobody has shown to the ledger.
+    pub unpaid_list: Option<u64>,
+    /// The entry that each withdrawal is to make, with its number.
+    payouts: BTreeMap<EntryId, (u64, Entry)>,
 }
 
 impl Head {
@@ -88,6 +92,8 @@ impl Head {
             events: Vec::new(),
             deposits: 0,
             paid_out: 0,
+            unpaid_list: None,
+            payouts: BTreeMap::new(),
         }
     }
 
@@ -115,9 +121,24 @@ impl Head {
     }
 
     pub fn pay_out_below(&mut self, count: u64) {
-        if std::mem::replace(&mut self.paid_out, count) < count {
-            self.events.push(EventKind::WithdrawalsPaid { count });
+        let before = self.paid_in_order();
+        self.paid_out = count;
+        if before < self.paid_in_order() {
+            self.events.push(EventKind::WithdrawalsPaid { count: self.paid_in_order() });
         }
+    }
+
+    pub fn paid_in_order(&self) -> u64 {
+        self.paid_out.min(self.unpaid_list.unwrap_or(u64::MAX))
+    }
+
+    pub fn has_paid_out(&self, number: u64) -> bool {
+        number < self.paid_out && Some(number) != self.unpaid_list
+    }
+
+    /// What the main ledger has made for good under this id.
+    pub fn payout(&self, id: &EntryId) -> Option<Entry> {
+        self.payouts.get(id).filter(|it| self.has_paid_out(it.0)).map(|it| it.1)
     }
 
     /// Whether its members would seal a round with no transfer.
@@ -201,6 +222,13 @@ impl Head {
     ) {
         let snapshot = self.saved();
         self.saved_in.insert(id, snapshot);
+        for (output, at) in body.outputs.iter().filter(|it| it.to_main_ledger).zip(0..) {
+            let first = first_withdrawal.expect("it withdraws");
+            let (number, place) =
+                if body.view().makes_list() { (first, at) } else { (first + u64::from(at), 0) };
+            self.payouts
+                .insert(EntryId::of_listed(self.id, number, place), (number, output.entry()));
+        }
         self.spent_by.extend(body.inputs.iter().map(|input| (*input, id)));
         if let Some(link) = body.link() {
             let saved = SavedLink {

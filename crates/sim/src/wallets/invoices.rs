@@ -353,8 +353,8 @@ impl World {
             paid.withdrawal.map(|it| (Some(it), paid.place)),
         );
         require!(W2, told == truth, "{id} is told as {told:?}, and was {truth:?}");
-        let is_out =
-            paid.head != self.head.id || paid.withdrawal.is_none_or(|it| it < self.head.paid_out);
+        let is_out = paid.head != self.head.id
+            || paid.withdrawal.is_none_or(|it| self.head.has_paid_out(it));
         require!(
             W2,
             is_out || !report.state.is_final(),

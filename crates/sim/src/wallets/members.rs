@@ -96,8 +96,12 @@ impl World {
                 let is_kept = snapshot > self.head.gone_through || snapshot == saved;
                 let header = self.head.headers.get(snapshot as usize);
                 let header = header.filter(|it| it.0 == accounts && is_kept);
-                Event::Payouts(header.map(|it| (it.1, self.head.paid_out.min(it.1))))
+                Event::Payouts(header.map(|it| (it.1, self.head.paid_in_order().min(it.1))))
             }
+            Question::PaidOut(_) if self.is_ledger_down => Event::PaidOut(Vec::new()),
+            Question::PaidOut(ids) => Event::PaidOut(
+                ids.iter().map(|id| self.heads().find_map(|it| it.payout(id))).collect(),
+            ),
         }
     }
 

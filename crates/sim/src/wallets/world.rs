@@ -140,6 +140,7 @@ pub struct World {
     pub is_diverse: bool,
     pub has_bold_thief: bool,
     pub pays_out: bool,
+    pub is_ledger_down: bool,
     pub is_calm: bool,
     pub feigns_gaps: bool,
 }
@@ -178,6 +179,7 @@ impl World {
             is_diverse: super::rough::is_diverse(seed),
             has_bold_thief: super::thief::is_bold(seed),
             pays_out: true,
+            is_ledger_down: false,
             is_calm: false,
             feigns_gaps: false,
             dice,

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use headwater_book::Payable;
 use headwater_client::Client;
 use headwater_client::api::{Condition, MAX_LIMIT, SnapshotsQuery};
-use headwater_format::{Address, Entry, Hash, Header, ListRef, TransferId};
+use headwater_format::{Address, Entry, EntryId, Hash, Header, ListRef, TransferId};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -47,6 +48,11 @@ impl Verifier {
         Ok((header.withdrawals.count, first + paid.unwrap_or(0)))
     }
 
+    /// See [`headwater_book::Question::PaidOut`].
+    pub(crate) async fn paid_out(&self, ids: &[EntryId]) -> Result<Vec<Option<Entry>>> {
+        Ok(timeout(LEDGER_PATIENCE, self.ledger()?.paid_withdrawals(ids)).await??)
+    }
+
     /// How many of these, numbered from `first` on, the ledger has paid for good. A head that has
     /// stopped takes in no news, so no header may show that.
     async fn count_paid(&self, first: u64, entries: &[Entry]) -> Result<u64> {
@@ -55,16 +61,17 @@ impl Verifier {
         };
         let Some(head) = ledger.head(self.head).await? else { return Ok(0) };
         let is_paid = |&(number, entry): &(u64, &Entry)| {
-            // If an address's key has been replaced, its owner alone is paid.
+            // A list's entry also says which of its payees' keys have been replaced.
             let keyless =
                 |it: &Entry| Entry { address: Address { account: None, ..it.address }, ..*it };
             let is_it = |it: &Entry| match ListRef::in_entry(it) {
                 Some(_) => keyless(it) == keyless(entry),
-                None => [*entry, keyless(entry)].contains(it),
+                None => it.pays_out(entry),
             };
-            head.certificate.listed_withdrawal(number).is_some_and(is_it)
+            head.has_paid_for_good(number)
+                && head.certificate.listed_withdrawal(number).is_some_and(is_it)
         };
-        Ok((first..head.final_withdrawals).zip(entries).take_while(is_paid).count() as u64)
+        Ok((first..).zip(entries).take_while(is_paid).count() as u64)
     }
 
     /// The first that this transfer made, which is proven saved.
@@ -90,8 +97,23 @@ impl Verifier {
         Err(lie(format!("{id} withdrew nothing")))?
     }
 
-    /// Whether a certificate shows every withdrawal from before the snapshot `first` paid for good.
-    pub async fn shows_all_paid_before(&self, client: &Client, first: u64) -> Result<bool> {
+    /// For withdrawals from before `first`, where history begins. No header is known to be of their
+    /// chain, so one counts only if their numbers are not known, and the ledger cannot be asked.
+    pub async fn shows_old_ones_paid(
+        &self,
+        client: &Client,
+        first: u64,
+        payables: &[Payable],
+    ) -> Result<bool> {
+        if !payables.is_empty() && self.has_ledger() {
+            let paid = self.paid_out(&Vec::from_iter(payables.iter().map(|it| it.0))).await?;
+            let is_paid = |(paid, it): &(Option<Entry>, &Payable)| {
+                paid.is_some_and(|paid| paid.pays_out(&it.1))
+            };
+            return Ok(paid.into_iter().zip(payables).filter(is_paid).count() == payables.len());
+        } else if !payables.is_empty() {
+            return Ok(false);
+        }
         let newest = self.newest_header(client).await?.withdrawals;
         Ok(newest.count <= newest.first_unpaid
             || self.rounds(client, first..=first).await?[0].applied.header.withdrawals.count

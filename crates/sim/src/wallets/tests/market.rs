@@ -170,6 +170,7 @@ impl Market {
             },
             Question::Clock => Event::Clock { time_ms: head.time_ms(saved) },
             Question::Payouts { .. } => Event::Payouts(None),
+            Question::PaidOut(_) => Event::PaidOut(Vec::new()),
         }
     }
 

@@ -1,4 +1,5 @@
-//! Two signed chains that give one number to different withdrawals.
+//! Withdrawals whose numbers do not show whether they are paid: behind an unpaid list, or where two
+//! signed chains give one number to different ones.
 
 use super::*;
 
@@ -53,18 +54,82 @@ fn a_withdrawal_is_not_final_because_a_rival_chains_is_paid_under_its_number() {
     assert_needs("wallet-believes-any-chains-payouts", Promise::W2, story, is_unpaid);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a gap hides another chain")]
-fn a_withdrawal_is_not_final_because_a_gap_leads_to_a_rival_chain() {
-    let (mut world, mut rival) = (trunk(1).unwrap(), rival(1).unwrap());
+impl World {
+    /// The world's own checks know of only one chain, so this asks the engine itself.
+    fn calls_final(&mut self, id: &str) -> bool {
+        let look = Request::new(id.into(), Action::Look);
+        self.engine(0).request(look.clone()).unwrap().unwrap();
+        self.wait(3).unwrap();
+        self.engine(0).request(look).unwrap().unwrap().state.is_final()
+    }
+}
+
+/// The wallet's second withdrawal is not in the chain that `rival` has, and a member calls it gone.
+fn after_a_feigned_gap(mut rival: Head) -> World {
+    let mut world = trunk(1).unwrap();
     world.wallets[0].has_heard_lies = true;
     assert!(is_saved(&world.withdraw(0, "second").unwrap()));
     rival.gone_through = rival.saved();
-    world.head = rival;
-    // The simulator's own checks may stop at the false report, which is read here in any case.
-    let _ = world.wait(3);
+    (world.head, world.is_ledger_down) = (rival, true);
+    world.wait(3).unwrap();
     assert!(world.engine(0).summary().gone_until_ms.is_some());
-    let look = Request::new("second".into(), Action::Look);
-    let report = world.engine(0).request(look).unwrap().unwrap();
-    assert!(!report.state.is_final(), "known issue: a gap hides another chain");
+    world.is_ledger_down = false;
+    world
+}
+
+#[test]
+fn a_withdrawal_is_not_final_because_a_gap_leads_to_a_rival_chain() {
+    let story = || {
+        let mut world = after_a_feigned_gap(rival(1).unwrap());
+        world.serve(0).unwrap();
+        ["first", "second"].map(|id| world.calls_final(id))
+    };
+    assert_eq!(story(), [true, false]);
+    for rule in ["wallet-assumes-one-chain", "wallet-takes-any-payout"] {
+        assert_eq!(with_mutant(rule, story), Some([true, true]), "{rule}");
+    }
+}
+
+#[test]
+fn nor_because_that_chain_has_settled() {
+    let story = || {
+        let mut world = after_a_feigned_gap(rival(1).unwrap());
+        world.settle();
+        world.wait(3).unwrap();
+        world.wallets[1].disk.0.borrow_mut().is_narrow = true;
+        world.go_to_next_head().unwrap();
+        world.serve(0).unwrap();
+        ["first", "second"].map(|id| world.calls_final(id))
+    };
+    assert_eq!(story(), [true, false]);
+    assert_eq!(with_mutant("wallet-takes-a-settlement-for-a-payout", story), Some([true, true]));
+}
+
+#[test]
+fn one_payout_makes_only_one_of_two_equal_withdrawals_final() {
+    let story = || {
+        let mut other = trunk(1).unwrap();
+        (0..20).for_each(|_| _ = other.run_round(&[]).unwrap());
+        let mut world = after_a_feigned_gap(other.head);
+        assert!(is_saved(&world.withdraw(0, "third").unwrap()));
+        world.head.pay_out();
+        ["second", "third"].map(|id| world.calls_final(id))
+    };
+    assert_eq!(story(), [false, true]);
+    assert_eq!(with_mutant("wallet-counts-a-payout-twice", story), Some([true, true]));
+}
+
+#[test]
+fn a_withdrawal_behind_an_unpaid_list_becomes_final_with_no_caller_also_after_a_restart() {
+    let story = || {
+        let mut world = trunk(1).unwrap();
+        world.head.unpaid_list = Some(0);
+        assert!(is_saved(&world.withdraw(0, "second").unwrap()));
+        world.head.pay_out();
+        world.serve(0).unwrap();
+        let listed = world.engine(0).list(Place::FIRST, 9).unwrap();
+        Vec::from_iter(listed.iter().map(|it| it.2.state.is_final()))
+    };
+    assert_eq!(story(), [false, true]);
+    assert_eq!(with_mutant("wallet-never-asks-the-ledger", story), Some(vec![false, false]));
 }
