@@ -204,7 +204,9 @@ async fn a_command_pays_an_id_once_with_any_journal() {
     assert_eq!(run(&folder, &follow)["withdrawal"]["final"], true);
 
     lose_history(&net).await;
-    let again = run(&folder, &format!("withdraw 30 --id out {payer}"));
+    let withdraw = format!("withdraw 30 --id out {payer}");
+    assert_fails(&folder, &withdraw, "--ledger");
+    let again = run(&folder, &format!("{withdraw} --ledger {}", net.plan().ledger_url()));
     assert_eq!((&again["id"], &again["final"]), (&leaving["id"], &json!(true)));
     assert_fails(&folder, &pay("10 --id rent --journal f"), "--created-at");
     let water = pay(&format!("7 --id water --journal f --created-at {}", Time::now()));
