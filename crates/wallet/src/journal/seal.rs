@@ -2,7 +2,8 @@
 //!
 //! A store can drop its newest writes and still add up. So a file beside it names the cache's
 //! content. Neither is synced for each answer, so the seal holds only until the machine restarts.
-//! It also names its own file, as a backup or a new journal lacks what was told since.
+//! It also names its own file, and when that last changed, as a backup or a new journal lacks what
+//! was told since. No program can set that time, so no copy has it.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -13,11 +14,16 @@ use headwater_files::{Found, boot_id, make_way};
 use headwater_format::{Hash, hash_of};
 
 const FILE: &str = "seal";
+/// A write changes the time that it names, so that is only this exact.
+const TICKS_A_SECOND: i64 = 10;
+const MOST_WRITES: usize = 4;
 
 pub struct Seal {
     file: File,
     origin: String,
     sum: Option<u128>,
+    /// When the file last changed.
+    tick: i64,
 }
 
 impl Seal {
@@ -39,8 +45,9 @@ impl Seal {
         // A new file often gets the inode of one that has just been removed.
         let origin =
             format!("{:?}", (boot_id().unwrap_or_default(), about.ino(), about.created().ok()));
-        let is_intact = found.is_some_and(|bytes| bytes == stamp(&origin, sum).0);
-        let seal = Self { file, origin, sum: sum.filter(|_| is_intact) };
+        let tick = tick_of(&about);
+        let is_intact = found.is_some_and(|bytes| bytes == stamp(&origin, sum, tick).0);
+        let mut seal = Self { file, origin, sum: sum.filter(|_| is_intact), tick };
         seal.write()?;
         Ok(seal)
     }
@@ -53,24 +60,56 @@ impl Seal {
         if std::mem::replace(&mut self.sum, sum) == sum { Ok(()) } else { self.write() }
     }
 
-    fn write(&self) -> Result<()> {
-        Ok(self.file.write_all_at(&stamp(&self.origin, self.sum).0, 0)?)
+    /// A disk that is slower than a tick leaves it broken, which is safe.
+    fn write(&mut self) -> Result<()> {
+        for _ in 0..MOST_WRITES {
+            self.file.write_all_at(&stamp(&self.origin, self.sum, self.tick).0, 0)?;
+            let tick = tick_of(&self.file.metadata()?);
+            if std::mem::replace(&mut self.tick, tick) == tick {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
-fn stamp(origin: &str, sum: Option<u128>) -> Hash {
-    hash_of("wallet seal", &(origin, sum))
+fn tick_of(file: &fs::Metadata) -> i64 {
+    file.ctime() * TICKS_A_SECOND + file.ctime_nsec() * TICKS_A_SECOND / 1_000_000_000
+}
+
+fn stamp(origin: &str, sum: Option<u128>, tick: i64) -> Hash {
+    hash_of("wallet seal", &(origin, sum, tick))
 }
 
 #[test]
-#[should_panic(expected = "known issue: a backup that is restored in place passes the seal")]
 fn a_seal_that_is_overwritten_with_its_backup_is_broken() {
     let folder = tempfile::tempdir().unwrap();
     let (mut seal, path) = (Seal::open(folder.path(), None).unwrap(), folder.path().join(FILE));
     seal.set(Some(1)).unwrap();
-    let backup = fs::read(&path).unwrap();
+    let (backup, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    std::thread::sleep(std::time::Duration::from_millis(250));
     seal.set(Some(2)).unwrap();
+    assert!(!Seal::open(folder.path(), Some(2)).unwrap().is_broken());
     fs::write(&path, backup).unwrap();
-    let is_broken = Seal::open(folder.path(), Some(1)).unwrap().is_broken();
-    assert!(is_broken, "known issue: a backup that is restored in place passes the seal");
+    seal.file.set_modified(time).unwrap();
+    assert!(Seal::open(folder.path(), Some(1)).unwrap().is_broken());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a file system's rollback passes the seal")]
+fn a_seal_that_comes_back_with_its_inode_and_all_its_times_is_broken() {
+    let folder = tempfile::tempdir().unwrap();
+    let [journal, snapshot] = ["journal", "snapshot"].map(|name| folder.path().join(name));
+    let run = |sum| {
+        fs::create_dir(&journal).unwrap();
+        Seal::open(&journal, None).unwrap().set(Some(sum)).unwrap();
+    };
+    // Moving its folder changes nothing about the file, and so stands in for a rollback.
+    run(1);
+    fs::rename(&journal, &snapshot).unwrap();
+    run(2);
+    fs::remove_dir_all(&journal).unwrap();
+    fs::rename(&snapshot, &journal).unwrap();
+    let is_broken = Seal::open(&journal, Some(1)).unwrap().is_broken();
+    assert!(is_broken, "known issue: a file system's rollback passes the seal");
 }
