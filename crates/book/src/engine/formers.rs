@@ -14,7 +14,7 @@ pub struct LateSweep {
     pub from: Address,
     /// The snapshot of the sweep's last transfer.
     pub last: u64,
-    /// It took along more entries than a wallet keeps, so the feed lacks some that have arrived.
+    /// It took along more entries than release 0.8.0 kept, so the feed lacks some that have arrived.
     pub is_cut_short: bool,
     whole_through: u64,
     arrived: BTreeSet<EntryId>,
@@ -70,8 +70,7 @@ impl<R: Rows> Engine<R> {
         let memos = &self.sources.get(Source::Memos(self.scope(from)))?.memos;
         let whole_through =
             ends[&from].max(memos.swept_through.get(&account).copied().unwrap_or(0));
-        let arrived =
-            memos.swept_late.iter().filter(|it| *it.1 == account).map(|it| *it.0).collect();
+        let arrived = memos.swept_entries().filter(|it| it.1 == account).map(|it| it.0).collect();
         Some(LateSweep {
             from,
             last,

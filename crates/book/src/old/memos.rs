@@ -21,6 +21,7 @@ pub(crate) const LATE_RANK: u8 = 2;
 /// Bounds what a thief could have a wallet keep.
 const MAX_MOVES: usize = 64;
 const MAX_SWEEPS: usize = 1024;
+/// Release 0.8.0 kept no more.
 const MAX_SWEPT_ENTRIES: usize = 16_384;
 
 /// Kept apart the transfers of two wallets that listed the same entries.
@@ -131,8 +132,8 @@ pub(crate) struct Memos {
     pub moved_to: BTreeMap<Address, u64>,
     /// Every sweep away, by snapshot. There can be several turns, if the firm went back to the address.
     pub swept_out: BTreeSet<(u64, Address)>,
-    /// The entries that sweeps after the first took along, each with where it went.
-    pub swept_late: BTreeMap<EntryId, Address>,
+    /// What release 0.8.0 has read of [`Self::swept_entries`].
+    swept_late: BTreeMap<EntryId, Address>,
     /// An older journal found that they had taken along all that came in through this snapshot.
     pub swept_through: BTreeMap<Address, u64>,
     /// The sweeps to it from before it first spent, each with the address that it came from.
@@ -144,6 +145,9 @@ pub(crate) struct Memos {
     /// or they are a thief's.
     #[borsh(deserialize_with = "crate::memory::empty_at_the_end")]
     pub late_services: Vec<TransferId>,
+    /// The rest of [`Self::swept_entries`]. No new sweep can be made, so no thief can add to it now.
+    #[borsh(deserialize_with = "crate::memory::empty_at_the_end")]
+    more_swept: Vec<(EntryId, Address)>,
 }
 
 impl Memos {
@@ -164,6 +168,7 @@ impl Memos {
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
         (self.moved_to, self.is_served, self.was_swept, self.late_services) = Default::default();
         (self.swept_in, self.swept_out, self.swept_late, self.has_spent) = Default::default();
+        self.more_swept.clear();
     }
 
     /// From where an older journal has left off.
@@ -255,13 +260,22 @@ impl Memos {
         }
     }
 
+    /// The entries that sweeps after the first took along, each with where it went.
+    pub fn swept_entries(&self) -> impl Iterator<Item = (EntryId, Address)> {
+        self.swept_late
+            .iter()
+            .map(|(entry, to)| (*entry, *to))
+            .chain(self.more_swept.iter().copied())
+    }
+
+    /// Whether release 0.8.0 may have dropped some of those.
     pub fn has_too_many_swept(&self) -> bool {
         self.swept_late.len() >= MAX_SWEPT_ENTRIES
     }
 
     fn note_sweep(&mut self, spend: &Spend, to: Address) {
-        if !self.moved_to.is_empty() && !self.has_too_many_swept() {
-            self.swept_late.extend(spend.inputs.iter().map(|entry| (*entry, to)));
+        if !self.moved_to.is_empty() {
+            self.more_swept.extend(spend.inputs.iter().map(|entry| (*entry, to)));
         }
         if self.moved_to.len() < MAX_MOVES {
             self.moved_to.entry(to).or_insert(spend.snapshot);
@@ -283,7 +297,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sweep_of_more_entries_than_are_kept_is_known_to_be_cut_short() {
+    fn every_entry_of_a_late_sweep_is_kept_and_an_older_releases_loss_is_known() {
         let (to, mut memos) =
             (Address::owner_only(SecretKey::generate().public()), Memos::default());
         let mut sweep = |count| {
@@ -294,9 +308,14 @@ mod tests {
             let spend =
                 Spend { snapshot: 1, transfer, inputs, outputs: vec![], first_withdrawal: None };
             memos.note_sweep(&spend, to);
-            memos.has_too_many_swept()
+            (memos.swept_entries().count(), memos.has_too_many_swept())
         };
-        assert_eq!([1, 100, MAX_SWEPT_ENTRIES as u64].map(&mut sweep), [false, false, true]);
+        assert_eq!(
+            [1, 20_000, 100].map(&mut sweep),
+            [(0, false), (20_000, false), (20_100, false)]
+        );
+        memos.swept_late = memos.more_swept.drain(..).take(MAX_SWEPT_ENTRIES).collect();
+        assert!(memos.has_too_many_swept());
     }
 
     #[test]
