@@ -5,6 +5,7 @@ info:
   description: >-
     A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
     that you do not know. An order, cancellation, look-up or list with a `headwater-head` header gets 409 in any other head.
+    A wallet that hands orders to its partner names the hash of their token in the header `headwater-ordered-with`.
     `x-scope` is the least scope that a token needs.
   license: { name: MIT, identifier: MIT }
 servers:
@@ -725,6 +726,7 @@ components:
           description: A wallet is `replaced` while the head has another key or book for its accounts. Its log says what to do.
           enum: [catching_up, paying, standby, replaced]
         instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
+        journal_id: { type: string, description: "For the partner, whose journal notes it so that a move asks for both journals." }
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
         webhook_errors: { type: object, additionalProperties: { type: string }, description: "By account: why its posts do not go on." }

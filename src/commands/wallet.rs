@@ -37,6 +37,9 @@ enum Action {
         /// All that this account got in the earlier head is credited, though no journal shows that. Give it once for each.
         #[arg(long, value_name = "ACCOUNT", requires = "after")]
         credited: Vec<String>,
+        /// The earlier head is on another main ledger, and no wallet will run there again.
+        #[arg(long, requires = "after")]
+        other_ledger: bool,
     },
     /// Bring the accounts over from a head that has settled, with their balances, keys, addresses and ids.
     ///
@@ -60,10 +63,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));
     let named: BTreeMap<_, _> = named.collect();
     match args.action {
-        Action::Init { first, after, credited } => {
+        Action::Init { first, after, credited, other_ledger } => {
             let past = match () {
                 _ if first => Past::Nowhere,
                 _ if after.is_empty() => Past::Unsaid,
+                _ if other_ledger => Past::OnAnotherLedger(after),
                 _ => Past::In(after),
             };
             start_logging(out);

@@ -40,6 +40,8 @@ impl Item for Task {
                 batch: bool::then_some(is_funded, 0),
                 is_bulk,
                 token: None,
+                caller: None,
+                arrived_ms: None,
             };
         match version {
             1 => old::read_commit(body),
@@ -143,6 +145,8 @@ mod tests {
                 batch: None,
                 is_bulk,
                 token: None,
+                caller: None,
+                arrived_ms: None,
             }
         };
         let tasks = vec![task("a"), task("b"), task("c")];

@@ -65,6 +65,17 @@ pub struct Task {
     pub is_bulk: bool,
     /// See [`crate::Request::token`].
     pub token: Option<SeriesId>,
+    /// That of the last request with this order.
+    pub caller: Option<crate::Caller>,
+    /// That of the first request.
+    pub arrived_ms: Option<u64>,
+}
+
+impl Task {
+    /// It was first made no later than this. A task of release 0.8.0 may have neither time.
+    pub fn made_by_ms(&self) -> Option<u64> {
+        self.created_at_ms.or(self.arrived_ms)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

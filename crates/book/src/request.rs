@@ -7,6 +7,9 @@ use crate::{Ending, IdHash, Order, Scope, SeriesId};
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
 
+/// The hash of a token of the wallet's file.
+pub type Caller = [u8; 32];
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
     pub id: String,
@@ -19,6 +22,10 @@ pub struct Request {
     pub is_bulk: bool,
     /// The customer's token that orders it. A new order is cancelled once that is replaced.
     pub token: Option<SeriesId>,
+    /// A pending order is cancelled once this may no longer pay it.
+    pub caller: Option<Caller>,
+    /// When it reached the wallet, by the wallet's clock.
+    pub arrived_ms: Option<u64>,
     /// It takes no id, whatever its action, and its date and order count for no other request.
     pub only_asks: bool,
 }
@@ -32,6 +39,8 @@ impl Request {
             valid_until: None,
             is_bulk: false,
             token: None,
+            caller: None,
+            arrived_ms: None,
             only_asks: false,
         }
     }

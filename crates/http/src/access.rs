@@ -75,6 +75,16 @@ impl Access {
         Ok(())
     }
 
+    /// What a token of the file allows now.
+    pub fn in_file(&self, token: TokenId) -> Option<Arc<Grant>> {
+        self.0.borrow().get(&token).cloned()
+    }
+
+    /// It changes at each reload.
+    pub fn reloads(&self) -> watch::Receiver<impl Sized + use<>> {
+        self.0.subscribe()
+    }
+
     /// Completes once a reload has removed the grant's token, or changed what it allows.
     pub async fn revoked(&self, grant: &Arc<Grant>) {
         let _ = self.0.subscribe().wait_for(|all| !is_current(grant, all)).await;

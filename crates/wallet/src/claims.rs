@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use headwater_book::{IdHash, Refusal, Scope, old};
+use headwater_files::Found;
 use headwater_format::{Address, hash_of};
 
 use crate::journal::{CACHE_FOLDER, OLD_TABLE, Store};
@@ -47,17 +48,22 @@ impl Claims {
         let claims = Self { journal: journal.into(), scope, formers };
         let (_lock, own_folder) = (lock(journal)?, claims.own_folder());
         for folder in claims.folders()? {
-            if !List::is_in(&folder) {
-                let listed = match paid_in_cache(&folder) {
-                    // Its own cache is filled again from history.
-                    Err(_) if folder == own_folder => Some((scope, BTreeSet::new())),
-                    listed => listed.with_context(|| damaged(&folder))?,
-                };
+            if !List::is_in(&folder)? {
+                let listed =
+                    match Found::of(paid_in_cache(&folder)).with_context(|| damaged(&folder))? {
+                        // Its own cache is filled again from history.
+                        Found::Missing | Found::Damaged(_) if folder == own_folder => {
+                            Some((scope, BTreeSet::new()))
+                        }
+                        Found::Is(listed) => listed,
+                        Found::Missing => anyhow::bail!(damaged(&folder)),
+                        Found::Damaged(why) => return Err(why.context(damaged(&folder))),
+                    };
                 let Some((scope, ids)) = listed else { continue };
                 List::create(&folder, scope, ids)?;
             }
         }
-        if !List::is_in(&own_folder) {
+        if !List::is_in(&own_folder)? {
             List::create(&own_folder, scope, BTreeSet::new())?;
         }
         Ok(claims)
@@ -77,7 +83,10 @@ impl Claims {
         let (own_folder, keys) = (self.own_folder(), BTreeSet::from_iter(keys.iter().copied()));
         let new = &keys - &List::open(&own_folder)?.find(&keys)?;
         let mut elsewhere = HashMap::new();
-        for folder in self.folders()?.iter().filter(|it| **it != own_folder && List::is_in(it)) {
+        for folder in self.folders()?.iter().filter(|it| **it != own_folder) {
+            if !List::is_in(folder)? {
+                continue;
+            }
             let list = List::open(folder)?;
             if list.scope.head != self.scope.head || !self.formers.contains(&list.scope.account) {
                 elsewhere.extend(list.find(&new)?.into_iter().map(|key| (key, list.scope)));
@@ -95,9 +104,12 @@ impl Claims {
     pub fn release_for_formers(&self, keys: &BTreeSet<IdHash>) -> Result<()> {
         let _lock = lock(&self.journal)?;
         let scopes = self.formers.iter().map(|&account| Scope { account, ..self.scope });
-        let mut folders =
-            scopes.map(|it| Self::folder(&self.journal, it)).filter(|it| List::is_in(it));
-        folders.try_for_each(|folder| List::open(&folder)?.remove(keys))
+        for folder in scopes.map(|it| Self::folder(&self.journal, it)) {
+            if List::is_in(&folder)? {
+                List::open(&folder)?.remove(keys)?;
+            }
+        }
+        Ok(())
     }
 
     fn own_folder(&self) -> PathBuf {
@@ -108,7 +120,7 @@ impl Claims {
         let mut folders = Vec::new();
         for entry in fs::read_dir(&self.journal)? {
             let entry = entry?;
-            if !entry.file_type()?.is_file() && entry.path().is_dir() {
+            if !entry.file_type()?.is_file() && crate::journal::is_folder(&entry.path())? {
                 folders.push(entry.path());
             }
         }
@@ -123,7 +135,7 @@ fn lock(journal: &Path) -> Result<File> {
 
 /// Release 0.5.0 kept only a cache.
 fn paid_in_cache(folder: &Path) -> Result<Option<(Scope, BTreeSet<IdHash>)>> {
-    if !folder.join(CACHE_FOLDER).exists() {
+    if !crate::journal::exists(&folder.join(CACHE_FOLDER))? {
         return Ok(None);
     }
     let (scopes, paid) = old::paid_in(&Store::open(&folder.join(CACHE_FOLDER), OLD_TABLE)?)?;

@@ -175,7 +175,7 @@ impl Setup {
             let is_new = account.new;
             let signer = account.resolve(folder, head, remembered.get(&name));
             let mut signer = signer.with_context(|| format!("`accounts.{name}`"))?;
-            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer);
+            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer)?;
             for address in signer.formers.iter().chain([&signer.address]) {
                 ensure!(addresses.insert(*address), "`accounts.{name}` repeats {address}");
             }

@@ -143,6 +143,10 @@ impl Core {
         Ok(Self { engine: Running { wallet, batches, tickets, readers }, archives, seal, keeper })
     }
 
+    pub fn wallet(&mut self) -> &mut Wallet {
+        &mut self.engine.wallet
+    }
+
     /// Until `work` ends, or the journal fails.
     pub(crate) async fn run<T>(
         mut self,

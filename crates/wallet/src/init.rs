@@ -1,7 +1,8 @@
 //! A new journal. Ids belong to a book, so one that starts a book must know what came before it.
 
 mod adoption;
-mod checks;
+mod credited;
+mod revived_keys;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -22,7 +23,8 @@ use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
-use crate::{Journal, Node, Setup, Time, keys, learnt};
+use crate::{Journal, Node, Setup, Time, keys, learnt, readers};
+pub use credited::Pockets;
 
 const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
 
@@ -34,6 +36,8 @@ pub enum Past {
     Nowhere,
     /// Journals, archives, or both.
     In(Vec<PathBuf>),
+    /// The same, and the operator vouches that no wallet runs in their head, which this ledger lacks.
+    OnAnotherLedger(Vec<PathBuf>),
 }
 
 /// What the operator must know of a new journal. It prints as a line for each point.
@@ -127,13 +131,22 @@ impl Setup {
         let legacy = match past {
             Past::Unsaid => self.require_book().await.map(|()| Legacy::default())?,
             Past::Nowhere => Legacy::default(),
-            Past::In(folders) => self.legacy_in(&folders, None).await?,
+            Past::In(folders) => {
+                let legacy = self.legacy_in(&folders, None).await?;
+                ensure!(
+                    legacy.settled != Some(u64::MAX),
+                    "the old journal's head is not on this main ledger, so it may still be open, and an \
+                     id could be paid in both. Once no wallet can run there again, add --other-ledger"
+                );
+                legacy
+            }
+            Past::OnAnotherLedger(folders) => self.legacy_in(&folders, None).await?,
         };
-        self.require_all_credited(&legacy, credited)?;
+        let pockets = self.possible_pockets(&legacy).await?;
+        self.require_all_credited((&legacy, &pockets), credited, &[])?;
         self.require_no_revived_key(&legacy).await?;
-        let is_first = may_be_first
-            && matches!(timeout(BOOK_PATIENCE, self.has_begun_book()).await, Ok(Ok(false)));
-        let outlook = self.make_journal(legacy)?;
+        let is_first = may_be_first && self.is_first_in_head().await;
+        let outlook = self.make_journal(legacy, is_first)?;
         if is_first {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
@@ -197,7 +210,7 @@ impl Setup {
         let (mut old_head, mut settled) = (None, None);
         for folder in folders {
             let name = || format!("--after {}", folder.display());
-            if Journal::check_exists(folder).is_err() {
+            if !Journal::is_in(folder).with_context(name)? {
                 archived.push(self.archived(folder, &mut settlement_of).await.with_context(name)?);
                 continue;
             }
@@ -210,12 +223,7 @@ impl Setup {
             self.require_addresses_of(folder).with_context(name)?;
             settled = match head == self.head {
                 true => None,
-                false if self.verifier.ledger()?.head(head).await?.is_none() => {
-                    warn!(
-                        "the old journal's head is not on this ledger: run no wallet there again"
-                    );
-                    Some(u64::MAX)
-                }
+                false if self.verifier.ledger()?.head(head).await?.is_none() => Some(u64::MAX),
                 false => Some(settlement_of(head).await.with_context(name)?.0.number),
             };
             if settled.is_some() {
@@ -251,17 +259,18 @@ impl Setup {
         Ok(Legacy { journals, settled, archived, settled_ms, ..Legacy::default() })
     }
 
-    pub(crate) fn make_journal(&self, legacy: Legacy) -> Result<Outlook> {
+    pub(crate) fn make_journal(&self, legacy: Legacy, is_first: bool) -> Result<Outlook> {
         let outlook = Outlook { needs_dates: legacy.settled_ms > 0, is_stale: legacy.is_stale() };
         Journal::create(&self.journal, self.head, |folder, cache| {
             self.note_past(folder, &legacy)?;
+            readers::begin(folder, is_first)?;
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
             for OldJournal { folder: old_folder, contents: mut old, .. } in legacy.journals {
                 // An order from after the settlement has not failed, and is paid here on a resend.
                 old.tasks.retain(|it| {
                     legacy.settled.is_none()
                         || it.verdict.is_some()
-                        || it.created_at_ms < Some(legacy.settled_ms)
+                        || it.made_by_ms() < Some(legacy.settled_ms)
                 });
                 if let Some(why) = learnt::recall(&old_folder, &self.verifier)? {
                     warn!("the old journal's manifests are lost: {why:#}");
@@ -310,6 +319,11 @@ impl Setup {
              give that account's `address` in the file instead"
         );
         Ok(())
+    }
+
+    /// False also if no member shows that.
+    pub(crate) async fn is_first_in_head(&self) -> bool {
+        matches!(timeout(BOOK_PATIENCE, self.has_begun_book()).await, Ok(Ok(false)))
     }
 
     async fn has_begun_book(&self) -> Result<bool> {

@@ -5,6 +5,7 @@
 //! leaves before the batch's orders are on disk.
 
 mod archives;
+mod callers;
 mod claims;
 mod command;
 mod config;
@@ -18,6 +19,7 @@ mod init;
 mod journal;
 mod keys;
 mod lapses;
+mod last_keys;
 mod learnt;
 mod link;
 mod mates;
@@ -45,7 +47,7 @@ pub use claims::keep_formers;
 pub use command::Command;
 pub use config::Setup;
 pub use headwater_book as engine;
-pub use init::{Outlook, Past};
+pub use init::{Outlook, Past, Pockets};
 pub use journal::{Journal, Store};
 pub use moving::Debt;
 pub use nodes::Node;

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::Signer;
+use headwater_files::Found;
 use headwater_format::{Address, Entry, HeadId};
 
 use crate::init::Legacy;
-use crate::{Journal, Outlook, Records, Setup, doubled, keys};
+use crate::{Journal, Outlook, Pockets, Records, Setup, doubled, keys};
 
 const PAST_FILE: &str = "past";
 const LOADS_FILE: &str = "loads";
@@ -58,12 +59,16 @@ struct Origin {
 }
 
 /// Whether this journal follows an earlier head, and may not know what the account paid there.
-pub fn lacks_ids_of(journal: &Path, Signer { address, formers, .. }: &Signer) -> bool {
+pub fn lacks_ids_of(journal: &Path, Signer { address, formers, .. }: &Signer) -> Result<bool> {
     let lacks = |origin: Origin| {
         let has = |it: &Address| origin.accounts.contains(it);
         !(origin.earlier_heads.is_empty() || formers.iter().chain([address]).any(has))
     };
-    doubled::read_if_there(&journal.join(PAST_FILE)).map_or(true, |it| it.is_some_and(lacks))
+    Ok(match Found::of(doubled::read(&journal.join(PAST_FILE)))? {
+        Found::Is(origin) => lacks(origin),
+        Found::Missing => false,
+        Found::Damaged(_) => true,
+    })
 }
 
 impl Setup {
@@ -85,13 +90,14 @@ impl Setup {
     /// made from, it is made again, unless a wallet has put orders of its own there.
     pub async fn follow(
         &self,
-        (old_head, records): (HeadId, &Records),
+        (old_head, records, pockets): (HeadId, &Records, &Pockets),
         folders: &[PathBuf],
         credited: &[String],
     ) -> Result<Outlook> {
         let legacy = self.legacy_in(folders, Some((old_head, records))).await?;
-        self.require_all_credited(&legacy, credited)?;
-        let exists = Journal::check_exists(&self.journal).is_ok();
+        let under_way = self.loads_to_move(Vec::new())?.concat();
+        self.require_all_credited((&legacy, pockets), credited, &under_way)?;
+        let exists = Journal::is_in(&self.journal)?;
         if exists {
             let (name, new) = (self.journal.display(), self.origin(&legacy));
             let old: Option<Origin> = doubled::read_if_there(&self.journal.join(PAST_FILE))?;
@@ -120,7 +126,7 @@ impl Setup {
         if exists {
             Journal::unmake(&self.journal)?;
         }
-        self.make_journal(legacy)
+        self.make_journal(legacy, self.is_first_in_head().await)
     }
 
     /// Each load is the accounts that share a deposit. Once noted it stays as it is, so a change to

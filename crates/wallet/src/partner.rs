@@ -40,6 +40,7 @@ struct Status {
     role: String,
     #[serde(default)]
     instance: String,
+    journal_id: Option<String>,
     #[serde(default)]
     term: u64,
     book: Option<Address>,
@@ -118,6 +119,8 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
         let (own, is_settled) = service.core.inspect(|it| (it.summary(), it.is_settled())).await?;
         let condition = service.core.members.link.borrow().condition;
         if let Ok(status) = &status {
+            let noted = service.readers.note_partner(status.journal_id.as_deref()).await;
+            noted.inspect_err(|why| error!("{why:#}")).ok()?;
             partners_term = status.term;
             partners_book = if status.role == "paying" { status.book } else { partners_book };
             if status.has_turn() && !has_turn {
@@ -258,6 +261,7 @@ mod tests {
             head: HeadId([1; 32]),
             role: "paying".into(),
             instance: String::new(),
+            journal_id: None,
             term: 0,
             book: None,
             condition: Some(Condition::Saving),

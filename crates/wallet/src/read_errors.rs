@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use headwater_book::{Event, Question, Scope};
+use headwater_book::{Event, IdHash, Question, Scope};
 use headwater_format::{Address, HeadId, HeaderRef, SecretKey, TransferId};
 
 use crate::archives::Archived;
+use crate::claims::Claims;
 use crate::journal::Journal;
 use crate::keys;
 use crate::questions::answer_from;
@@ -65,4 +66,31 @@ fn an_archive_that_gives_errors_is_not_gone() {
     assert!(matches!(ask(), Ok(Event::Unreadable)));
     make_unreadable(&folder.path().join("manifest.json"));
     assert!(ask().is_err());
+}
+
+#[test]
+fn another_accounts_list_of_ids_that_gives_errors_frees_none_of_them() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), [IdHash::of("rent")]);
+    let [first, second] = [(); 2].map(|()| Scope { head: HEAD, account: address() });
+    let claim = |scope| {
+        fs::create_dir_all(Claims::folder(folder.path(), scope))?;
+        Claims::open(folder.path(), scope, Vec::new())?.claim(&keys)
+    };
+    claim(first).unwrap();
+    assert!(claim(second).unwrap().refusal(&keys[0]).is_some());
+    for file in fs::read_dir(Claims::folder(folder.path(), first)).unwrap().collect::<Vec<_>>() {
+        make_unreadable(&file.unwrap().path());
+    }
+    assert!(claim(second).is_err());
+}
+
+#[test]
+fn an_older_releases_part_that_gives_errors_is_not_passed_over() {
+    for part in ["released-cache", "old-cache"] {
+        let folder = tempfile::tempdir().unwrap();
+        let journal = folder.path();
+        Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| vec![])?)).unwrap();
+        make_unreadable(&journal.join(part));
+        assert!(Journal::open(journal, HEAD, &[]).is_err(), "{part}");
+    }
 }

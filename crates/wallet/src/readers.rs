@@ -4,9 +4,11 @@
 //!
 //! Each fact is an empty file, whose name is its content. So no damage can change it.
 
+mod copies;
+
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -16,12 +18,16 @@ use headwater_format::{Address, Asset};
 use headwater_http::TokenId;
 
 use crate::incoming::Part;
+pub use copies::{begin, why_unknown};
 
 const FOLDER: &str = "readers";
 const DONE: &str = ".done";
+const UNWRITTEN: &str = "cannot write the journal";
 
 pub struct Readers {
     folder: PathBuf,
+    /// Tells this journal from its partner's, and from a backup of itself.
+    pub journal_id: String,
     written: Mutex<HashSet<String>>,
 }
 
@@ -35,33 +41,30 @@ pub struct Reader {
 }
 
 impl Readers {
-    pub fn new(journal: &Path) -> Self {
-        Self { folder: journal.join(FOLDER), written: Mutex::default() }
+    /// For a wallet that starts.
+    pub fn open(journal: &Path, has_partner: bool) -> Result<Self> {
+        let folder = journal.join(FOLDER);
+        let journal_id = copies::take_up(&folder, has_partner).context(UNWRITTEN)?;
+        Ok(Self { folder, journal_id, written: Mutex::default() })
+    }
+
+    /// A partner of release 0.8.0 has no id.
+    pub async fn note_partner(&self, journal_id: Option<&str>) -> Result<()> {
+        self.write_once(copies::knows(journal_id)).await
     }
 
     /// Durable on return. A reader `is_done` once it has sent a cursor after which the settled head has nothing for it.
     pub async fn note(&self, reader: &Reader, is_done: bool) -> Result<()> {
         let Reader { account, part, asset, token } = reader;
-        let sub = match part {
-            Part::Own => "none".into(),
-            Part::SubAccount(number) => number.to_string(),
-            Part::SubAccounts | Part::All => "all".into(),
-        };
-        let asset = asset.map_or("all".into(), |it| it.0.to_string());
-        let token = token.label();
-        let name = format!(
-            "{account},sub={sub},asset={asset},token={token}{}",
-            if is_done { DONE } else { "" }
-        );
-        if !self.written().contains(&name) {
-            let (folder, file) = (self.folder.clone(), self.folder.join(&name));
-            let write = move || {
-                create_folder(&folder, headwater_files::Readers::OwnerOnly)?;
-                File::create(file)?.sync_all()?;
-                anyhow::Ok(File::open(folder)?.sync_all()?)
-            };
-            tokio::task::spawn_blocking(write).await?.context("cannot write the journal")?;
-            self.written().insert(name);
+        let (feed, done) = (feed_name(*account, *part, *asset), if is_done { DONE } else { "" });
+        self.write_once(format!("{feed}{}{done}", token.label())).await
+    }
+
+    async fn write_once(&self, fact: String) -> Result<()> {
+        if !self.written().contains(&fact) {
+            let (folder, name) = (self.folder.clone(), fact.clone());
+            tokio::task::spawn_blocking(move || write(&folder, &name)).await?.context(UNWRITTEN)?;
+            self.written().insert(fact);
         }
         Ok(())
     }
@@ -71,23 +74,70 @@ impl Readers {
     }
 }
 
-/// The readers that none of these journals has seen to be done, each with its account.
-pub fn unfinished<'a>(
-    journals: impl Iterator<Item = &'a Path>,
-) -> io::Result<Vec<(Address, String)>> {
-    let mut names = BTreeSet::new();
-    for journal in journals {
-        match fs::read_dir(journal.join(FOLDER)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            files => {
-                for file in files? {
-                    names.insert(file?.file_name().to_string_lossy().into_owned());
-                }
-            }
+/// A token's label completes it.
+fn feed_name(account: Address, part: Part, asset: Option<Asset>) -> String {
+    let sub = match part {
+        Part::Own => "none".into(),
+        Part::SubAccount(number) => number.to_string(),
+        Part::SubAccounts | Part::All => "all".into(),
+    };
+    let asset = asset.map_or("all".into(), |it| it.0.to_string());
+    format!("{account},sub={sub},asset={asset},token=")
+}
+
+/// Durable on return.
+fn write(folder: &Path, fact: &str) -> Result<()> {
+    create_folder(folder, headwater_files::Readers::OwnerOnly)?;
+    File::create(folder.join(fact))?.sync_all()?;
+    Ok(File::open(folder)?.sync_all()?)
+}
+
+/// All that some journals have noted.
+#[derive(Default)]
+pub struct Facts(BTreeSet<String>);
+
+impl Facts {
+    pub fn of<'a>(journals: impl IntoIterator<Item = &'a Path>) -> Result<Self> {
+        let mut all = Self::default();
+        for journal in journals {
+            all.0.extend(Self::read(&journal.join(FOLDER))?.0);
         }
+        Ok(all)
     }
-    let behind =
-        names.iter().filter(|it| !it.ends_with(DONE) && !names.contains(&format!("{it}{DONE}")));
-    let parts = behind.filter_map(|it| it.split_once(','));
-    Ok(parts.filter_map(|(account, rest)| Some((account.parse().ok()?, rest.into()))).collect())
+
+    fn read(folder: &Path) -> Result<Self> {
+        let read = || match fs::read_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
+            files => files?.map(|file| Ok(file?.file_name().to_string_lossy().into())).collect(),
+        };
+        let names: std::io::Result<_> = read();
+        names.map(Self).with_context(|| format!("cannot read {}", folder.display()))
+    }
+
+    /// The rest of each fact that starts so.
+    fn after<'a>(&'a self, start: &'a str) -> impl Iterator<Item = &'a str> {
+        self.0.range(start.to_owned()..).map_while(move |fact| fact.strip_prefix(start))
+    }
+
+    pub fn has_reader_of(&self, account: Address) -> bool {
+        self.after(&format!("{account},")).next().is_some()
+    }
+
+    /// One of the account's that was never seen to be done.
+    pub fn unfinished_reader_of(&self, account: Address) -> Option<String> {
+        let start = format!("{account},");
+        let is_done =
+            |it: &str| it.ends_with(DONE) || self.0.contains(&format!("{start}{it}{DONE}"));
+        self.after(&start).find(|reader| !is_done(reader)).map(String::from)
+    }
+
+    /// Whether any reader's feed has that asset at that address.
+    pub fn is_read(&self, address: Address, asset: Asset) -> bool {
+        let own =
+            if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own };
+        [own, Part::All].into_iter().any(|part| {
+            let feeds = [Some(asset), None].map(|it| feed_name(address.account(), part, it));
+            feeds.iter().any(|feed| self.after(feed).next().is_some())
+        })
+    }
 }

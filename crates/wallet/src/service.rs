@@ -20,7 +20,7 @@ use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::turns::Turns;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{Journal, Setup, Verifier, keys, learnt, partner};
+use crate::{Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -70,6 +70,7 @@ impl Service {
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
         let mut formers = signers.values().flat_map(|signer| &signer.formers);
         formers.try_for_each(|former| sub_accounts.drop_all_tokens(*former))?;
+        let readers = Readers::open(&folder, role == Role::Standby)?;
         keys::remember(&folder, &by_name, &mut damage)?;
         if let Some(why) = learnt::recall(&folder, &verifier)? {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
@@ -81,16 +82,18 @@ impl Service {
         });
         let (signers, may_have_forgotten) =
             (signers.into_values().collect(), contents.may_have_forgotten);
-        let core = Core::new(
+        let mut core = Core::new(
             Config { role, signers, seed: rand::random(), may_have_forgotten, disowned },
             contents,
             keeper,
         )?;
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_tokens_from(&path)?;
+        let access = server.access().clone();
+        core.wallet().judge_callers_by(move |caller, from| callers::may_pay(&access, caller, from));
         Ok(Self {
             path,
-            readers: Readers::new(&folder),
+            readers,
             folder,
             accounts,
             named_payees,
@@ -112,9 +115,11 @@ impl Service {
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { path, accounts, named_payees, server, damage, delivered, sub_accounts, .. } =
             self;
+        let reloads = server.access().reloads();
         let serving = async |core| {
             let service = Arc::new(ServiceState {
                 core,
+                access: server.access().clone(),
                 instance: format!("{:016x}", rand::random::<u64>()),
                 named_payees,
                 accounts,
@@ -137,11 +142,13 @@ impl Service {
             // A wallet that ran on without one of these would look healthy.
             let has_ended = |task| Err(anyhow!("the wallet cannot go on {task}: start it again"));
             tokio::select! {
-                () = server.serve(router, shutdown) => Ok(()),
+                () = server.serve(router, shutdown) => last_keys::note(&service, &self.folder).await.map(drop),
+                failed = last_keys::note_at_end(&service, &self.folder) => failed,
                 () = partnering => has_ended("following its partner"),
                 () = posting => has_ended("posting to its webhook"),
                 _ = crate::lapses::take_back_all(&service) => has_ended("taking back offers"),
                 _ = keys::follow_changes(&service, &path) => has_ended("following changes of key"),
+                _ = callers::follow_reloads(reloads, &service.core) => has_ended("following its tokens"),
                 () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
                 why = service.sub_accounts.failure() => Err(why),
                 failed = learnt::keep_saving(&self.folder, verifier) => failed,

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use headwater_format::{Address, Manifest};
-use headwater_http::Pool;
+use headwater_http::{Pool, access::Access};
 
 use crate::RemoteWallet;
 use crate::core::Handle;
@@ -17,6 +17,7 @@ use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
     pub core: Handle,
+    pub access: Access,
     /// Random, and new at every start. Of two standbys, the lower takes over.
     pub instance: String,
     pub started: tokio::time::Instant,

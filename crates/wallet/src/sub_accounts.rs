@@ -135,7 +135,9 @@ fn load(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Vec<Ch
     if has_lost || found.head != Some(head) {
         found.tasks.iter_mut().flat_map(|it| &mut it.subs).for_each(|it| it.1 = <_>::default());
     }
-    if let Some(found) = found.damage.filter(|_| path.exists()) {
+    if let Some(found) = found.damage
+        && crate::journal::exists(&path)?
+    {
         damage.push(String::from(match found {
             Damage::Lost => {
                 "its list of sub-accounts has lost some: open them again, and make new tokens"
@@ -157,6 +159,13 @@ impl SubAccounts {
         let changes = load(from, head, &mut damage)?;
         damage.iter().for_each(|what| tracing::warn!("the old journal was damaged: {what}"));
         Self::read(to, head, &mut damage)?.join(changes)
+    }
+
+    /// Those that an earlier journal has.
+    pub fn opened_in(journal: &Path, head: HeadId) -> Result<Vec<Address>> {
+        let addresses =
+            |it: Change| it.subs.into_iter().map(move |(number, _)| it.account.sub_account(number));
+        Ok(load(journal, head, &mut Vec::new())?.into_iter().flat_map(addresses).collect())
     }
 
     /// Adds to `damage` if the file is bad.

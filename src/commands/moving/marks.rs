@@ -32,6 +32,8 @@ pub struct Marks<'a> {
     pub old_head: HeadId,
     pub target: HeadId,
     pub departures: Vec<Departure>,
+    /// Any other account arrives in a head with no deposit, and may then pay ids there.
+    pub with_money: BTreeSet<Address>,
 }
 
 /// Marks that [`Marks::check`] has found no obstacle to, and the heads that their accounts never reached.
@@ -75,7 +77,8 @@ impl<'a> Marks<'a> {
         let mut void = BTreeSet::new();
         for Found { departure, rivals, .. } in found {
             for head in rivals {
-                let is_void = !traces.funded.contains(&head)
+                let is_void = self.with_money.contains(&departure.1)
+                    && !traces.funded.contains(&head)
                     && self.ledger.settled_header(head).await?.is_some();
                 ensure!(is_void, moved_elsewhere(departure, head));
                 void.insert(head);

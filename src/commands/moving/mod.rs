@@ -79,10 +79,13 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     leaving.extend(&accounts);
     let own_departures = leaving.iter().map(|it| (old_head, *it));
     let departures = own_departures.chain(estate.inherited(&leaving)).collect();
-    let marks = Marks { ledger, owner, old_head, target: setup.head, departures };
+    let with_money = estate.balances(|_| true).iter().map(|it| it.address.account()).collect();
+    let marks = Marks { ledger, owner, old_head, target: setup.head, departures, with_money };
     let marks = marks.check(args.first_move, out).await?;
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
-    let outlook = setup.follow((old_head, &estate.records), &folders, &args.credited).await?;
+    let pockets = estate.balances(|_| true).iter().map(|it| (it.address, it.asset)).collect();
+    let outlook =
+        setup.follow((old_head, &estate.records, &pockets), &folders, &args.credited).await?;
     let set_signposts = async |account| {
         for signpost in estate.signposts(account) {
             first_rekey(&member, &key, (signpost, None), out).await?;

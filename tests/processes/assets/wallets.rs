@@ -249,7 +249,7 @@ async fn the_settlement_ends_open_offers_and_returns_them_in_the_statement() {
     firm.end().await;
     for (wallet, service) in [(maker, &**firm), (taker, takers)] {
         service.status_when(|it| it["condition"] == "settled").await;
-        assert_eq!(service.pay("later", 1).await["code"], "head_settled");
+        assert_eq!(service.pay_old("later", 1).await["code"], "head_settled");
         assert_eq!(wallet.offers(None, None, None).await.unwrap().offers, []);
     }
     let lines = ["Offered 5 a", "Offered 5 b", "Returned 5 -", "Returned 5 -"];

@@ -227,6 +227,19 @@ impl Service {
             .await
     }
 
+    /// For a head that has settled. The order has a date from before that.
+    pub async fn pay_old(&self, id: &str, amount: u64) -> Value {
+        let mut order = self.order(id, amount);
+        order["created_at"] = json!(headwater_wallet::Time(1));
+        self.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await
+    }
+
+    /// Once it has read its head to the settlement.
+    pub async fn stop_at_the_end(&self) {
+        self.pay_old("last", 1).await;
+        self.process.stop().await.unwrap();
+    }
+
     pub async fn cancel(&self, id: &str) -> Value {
         self.call(Method::POST, &format!("/v1/payments/{id}/cancel?wait_ms=0"), &Value::Null).await
     }

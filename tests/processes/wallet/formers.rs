@@ -6,7 +6,8 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::desk::Desk;
-use super::firm::{FUNDS, Firm};
+use super::feeds::{listed, names, pay_in};
+use super::firm::{FUNDS, Firm, init};
 use super::thieves::link_as_thief;
 use crate::support::*;
 
@@ -71,4 +72,33 @@ async fn a_paid_order_of_an_account_that_was_taken_out_stops_no_start_once_the_c
     assert_eq!(firm.pay("new", 5).await["status"], "saved");
     firm.crash_and(|_| std::fs::remove_dir_all(firm.home.join("journal/cache")).unwrap()).await;
     assert_eq!(firm.pay("newer", 5).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_is_sent_back_for_an_address_that_is_listed_late() {
+    let firm = Firm::start(FUNDS).await;
+    firm.pay("invoice", 5).await;
+    firm.process.stop().await.unwrap();
+    pay_in(&firm, firm.account, "early").await;
+    let new = Desk::new(&firm.net, firm.folder.path()).account("new", 0).await;
+    firm.as_owner(&format!("{} --book {new}", firm.account)).unwrap();
+    let (mut config, mut cursor) = (firm.config.clone(), "0".into());
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [firm.account] });
+    firm.restart_with(&config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    pay_in(&firm, new, "late").await;
+
+    let mut unlisted = config.clone();
+    unlisted["accounts"]["desk"] = json!({ "key": "../new.key" });
+    let second = firm.serve("second", &unlisted, init).await;
+    second.status_when(|it| it["role"] == "paying").await;
+    assert_eq!(names(&listed(&second, &mut cursor).await), ["late"]);
+    second.restart_with(&config).await;
+    second.status_when(|it| it["role"] == "paying").await;
+    let (path, is_answer) =
+        (format!("/v1/incoming?from={cursor}"), |it: &Value| it["error"]["code"] != "not_ready");
+    let reply = second.until(Method::GET, &path, &Value::Null, is_answer).await;
+    assert_eq!(reply["error"]["code"], "conflict", "{reply}");
+    cursor = text(&reply["error"]["resume_from"]).into();
+    assert_eq!(names(&listed(&second, &mut cursor).await), ["received", "early"]);
 }

@@ -237,11 +237,17 @@ async fn no_journal_follows_a_head_until_the_wallets_lists_are_paid_for_good() {
     let claim = exit_with_no_node(&firm, snapshots.max().flatten().unwrap()).await;
     firm.wait_until_settled(0).await;
 
-    let (config, command) = (firm.config_in(1), "wallet init --after ../first/journal");
+    let (config, command) =
+        (firm.config_in(1), "wallet init --after ../first/journal --credited desk");
     assert_fails(&firm.home_with("early", &config), command, "has yet to pay its head's lists");
     let data = firm.net.data_folder(member(0));
     run(&firm.net.folder(member(0)), &format!("{claim} --all --data {}", data.display()));
     on_ledger(&firm, |it| it.final_unpaid_lists.is_empty()).await;
+    for (id, node) in firm.net.members().filter(|it| it.0.head == 1) {
+        node.start().unwrap();
+        firm.net.wait_for_status(id, |_| true).await;
+    }
+    firm.keep_first_key(&firm, 1);
     let next = firm.serve("next", &config, |home| _ = run(home, command)).await;
     let paid =
         next.until(Method::POST, path, &orders, |it| all_have(it, "final", json!(true))).await;

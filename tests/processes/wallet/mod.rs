@@ -26,6 +26,7 @@ mod moved_once;
 mod moves;
 mod names;
 mod next_heads;
+mod outages;
 mod paging;
 mod partners;
 mod rates;
@@ -37,6 +38,8 @@ mod statement_ids;
 mod stops;
 mod sub_accounts;
 mod thieves;
+mod undated_orders;
+mod unread_income;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -127,7 +130,7 @@ async fn payments_outlast_a_wiped_member_and_fail_only_once_the_head_has_settled
         net.client(member(index)).unwrap().end(head).await.unwrap();
     }
     firm.status_when(|it| it["condition"] == "closing" || it["condition"] == "settled").await;
-    let late = firm.pay("late", 1).await;
+    let late = firm.pay_old("late", 1).await;
     assert_eq!((text(&late["status"]), text(&late["code"])), ("failed", "head_settled"));
     firm.crash().await;
     let has_status = |it: &Value| it["status"].is_string();

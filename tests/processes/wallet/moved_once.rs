@@ -19,7 +19,7 @@ async fn firm_with_heads(count: usize) -> Firm {
 async fn an_older_heads_balances_do_not_move_again_whatever_journal_is_lost() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
+    firm.stop_at_the_end().await;
     run(&firm.home_with("second", &firm.config_in(1)), &firm.move_from(0, "first"));
     // Nothing that this run is given names the second head.
     let slip = format!("{} --journal lost --first-move", firm.move_from(0, "first"));
@@ -35,7 +35,7 @@ async fn an_older_heads_balances_do_not_move_again_whatever_journal_is_lost() {
 async fn a_move_whose_new_head_ends_halfway_goes_on_from_there() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
+    firm.stop_at_the_end().await;
     let first_move = firm.move_from(0, "first");
     firm.interrupt_after_deposit(&firm.home_with("second", &firm.config_in(1)), &first_move);
     let is_credited = || async {
@@ -62,7 +62,7 @@ async fn no_payment_is_left_behind_unread() {
     firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
     firm.close(0).await;
     firm.status_when(|it| it["condition"] == "settled").await;
-    firm.pay("late", 1).await;
+    firm.pay_old("late", 1).await;
     // This page may never have arrived.
     let cursor = onward(read(&cursor).await);
     firm.process.stop().await.unwrap();
@@ -74,7 +74,7 @@ async fn no_payment_is_left_behind_unread() {
     run(&firm.home_with("vouched", &firm.config_in(1)), &format!("{init} --credited desk"));
 
     firm.restart_with(&firm.config).await;
-    firm.pay("later", 1).await;
+    firm.pay_old("later", 1).await;
     assert_eq!(read(&cursor).await["payments"], json!([]));
     firm.process.stop().await.unwrap();
     run(&home, &command);
@@ -118,7 +118,7 @@ async fn commands_pay_no_old_id_after_a_move_but_for_those_that_they_have_freed(
     };
     firm.pay("wage", 100).await;
     firm.close(0).await;
-    firm.pay("late", 1).await;
+    firm.pay_old("late", 1).await;
     let cancelled = firm.call(Method::POST, "/v1/payments/unseen/cancel", &json!({})).await;
     assert_eq!(cancelled["error"]["code"], "not_ready", "a copy with a later date may follow");
     firm.process.stop().await.unwrap();
@@ -135,7 +135,7 @@ async fn an_account_that_is_added_after_a_move_leaves_old_ids_in_doubt() {
     let mut order = firm.order("invoice", 1);
     (order["account"], order["created_at"]) = (json!("till"), json!(Time(1)));
     firm.close(0).await;
-    firm.pay("late", 1).await;
+    firm.pay_old("late", 1).await;
     firm.process.stop().await.unwrap();
     let (mut config, key) = (firm.config_in(1), SecretKey::generate());
     let moving = |home: &std::path::Path| _ = run(home, &firm.move_from(0, "first"));
@@ -189,28 +189,6 @@ async fn an_order_from_after_the_settlement_stays_listed_and_is_paid_in_the_next
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an undated order that failed is paid once it has a date")]
-async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
-    let firm = firm_with_heads(2).await;
-    firm.close(0).await;
-    let mut order = firm.order("late", 5);
-    order["created_at"] = json!(Time::now());
-    assert_eq!(firm.pay("late", 5).await["code"], "head_settled");
-    firm.process.stop().await.unwrap();
-    firm.run_in(0, &format!("archive save {}", firm.folder.path().join("books").display()))
-        .unwrap();
-    let command = format!("wallet move --key {} --archive ../books", firm.owner_key());
-    let wallet = firm
-        .serve("next", &firm.config_in(1), |home: &std::path::Path| _ = run(home, &command))
-        .await;
-    let status = &ended(&wallet, "/v1/payments", order).await["status"];
-    assert!(
-        status != "saved",
-        "known issue: an undated order that failed is paid once it has a date"
-    );
-}
-
-#[tokio::test]
 async fn a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins() {
     let mut spec = Spec { heads: vec![2; 2], ..spec(2) };
     spec.terms.min_deposit = 1000;
@@ -221,7 +199,7 @@ async fn a_move_that_cannot_make_the_least_deposit_says_so_before_it_begins() {
     firm.net.pay(member(0), Output::new(5, Address::owner_only(key.public()))).await.unwrap();
     let firm = firm.started().await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
+    firm.stop_at_the_end().await;
     let command = firm.move_from(0, "first").replace(&firm.owner_key(), "../poor.key");
     assert_fails(&firm.home_with("next", &firm.config_in(1)), &command, "this run moved nothing");
 }
@@ -265,7 +243,7 @@ async fn money_that_passes_through_a_second_former_address_is_credited_once() {
 async fn a_move_that_can_go_on_from_two_heads_goes_on_from_one() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
+    firm.stop_at_the_end().await;
     let (direct, admin) = (firm.move_from(0, "first"), firm.net.ledger_admin().unwrap());
     // Its mark cannot become final, so it deposits nothing.
     admin.set_block_ms(3_600_000).await.unwrap();
@@ -300,7 +278,7 @@ async fn a_deposit_with_no_mark_is_not_hidden_by_another_wallets_later_one() {
     till.status_when(|it| it["role"] == "paying").await;
     firm.close(0).await;
     for wallet in [&*firm, &till] {
-        wallet.process.stop().await.unwrap();
+        wallet.stop_at_the_end().await;
     }
     // All that a move by release 0.8.0 leaves on the main ledger.
     let (owner, key) = (firm.account.owner, firm.owner_key());
@@ -316,17 +294,29 @@ async fn a_deposit_with_no_mark_is_not_hidden_by_another_wallets_later_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reader that no journal has noted is left behind")]
-async fn no_payment_is_left_behind_unread_by_a_reader_of_release_0_8() {
-    let firm = firm_with_heads(2).await;
-    firm.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true).await;
-    firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
+async fn an_empty_account_does_not_go_past_the_head_that_it_has_moved_to() {
+    let firm = Firm::prepare_in(Spec { heads: vec![2; 3], ..spec(2) }, 0).await.started().await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
-    std::fs::remove_dir_all(firm.home.join("journal/readers")).unwrap();
-    let made = try_run(
-        &firm.home_with("next", &firm.config_in(1)),
-        "wallet init --after ../first/journal",
-    );
-    assert!(made.is_err(), "known issue: a reader that no journal has noted is left behind");
+    firm.stop_at_the_end().await;
+    run(&firm.home_with("second", &firm.config_in(1)), &firm.move_from(0, "first"));
+    // It may have paid ids there, though the move deposited nothing.
+    firm.close(1).await;
+    let third = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&third, &firm.move_from(0, "first"), "into another head");
+    run(&third, &firm.move_from(1, "second"));
+}
+
+#[tokio::test]
+async fn balances_are_not_added_to_those_that_came_from_an_earlier_head() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    run(&firm.home_with("second", &firm.config_in(1)), &firm.move_from(0, "first"));
+    firm.close(1).await;
+    // As after a move by release 0.8.0, which left no mark, from the first head into the third.
+    let signpost = firm.account.signpost(firm.head(0).tag());
+    firm.run_in(2, &format!("rekey {signpost} --no-key --key {}", firm.owner_key())).unwrap();
+    let third = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&third, &firm.move_from(1, "second"), "from an earlier head");
+    assert_eq!(firm.owned_in(2).await, 0);
 }

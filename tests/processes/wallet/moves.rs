@@ -74,6 +74,13 @@ impl Firm {
         )
     }
 
+    /// Says in that head of `site`'s that the account's first key is to be good there.
+    pub(super) fn keep_first_key(&self, site: &Self, head: usize) {
+        let (account, key) = (self.account, self.account.account.unwrap());
+        site.run_in(head, &format!("rekey {account} --new-key {key} --key {}", self.owner_key()))
+            .unwrap();
+    }
+
     pub(super) async fn close(&self, head: usize) {
         self.net.client(in_head(head)).unwrap().close(self.head(head)).await.unwrap();
         self.wait_until_settled(head).await;
@@ -148,7 +155,7 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
     assert_fails(&firm.home, &command, "are of one head");
     net.member(member(1)).kill();
     firm.close(0).await;
-    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
     firm.process.stop().await.unwrap();
     let rent = json!({ "id": "rent", "to": old_address, "amount": "3" });
     let refusal = payer.call(Method::POST, "/v1/payments", &rent).await;
@@ -221,7 +228,7 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
     spec.terms.min_deposit = FUNDS + 9;
     let firm = Firm::prepare_in(spec, FUNDS).await.started().await;
     firm.close(0).await;
-    firm.process.stop().await.unwrap();
+    firm.stop_at_the_end().await;
     let (second, command) =
         (firm.home_with("second", &firm.config_in(1)), firm.move_from(0, "first"));
     run(&second, &command);
@@ -296,7 +303,7 @@ pub(super) async fn settled_firm() -> (Firm, Value, Value) {
     firm.run_in(0, &format!("rekey {till} --new-key {newest} --key {}", firm.owner_key())).unwrap();
     firm.end().await;
     let mut late = firm.order("late", 7);
-    late["account"] = json!("desk");
+    (late["account"], late["created_at"]) = (json!("desk"), json!(Time(1)));
     for wallet in [&*firm, &other] {
         wallet.status_when(|it| it["condition"] == "settled").await;
         assert_eq!(ended(wallet, "/v1/payments", late.clone()).await["code"], "head_settled");
@@ -351,7 +358,11 @@ async fn a_stale_journal_is_named_and_a_second_run_takes_a_better_one() {
     config["accounts"]["till"]["key"] = json!("../newest.key");
     let moving = |home: &Path| {
         for (journal, is_stale) in [("behind", true), ("behind", true), ("first", false)] {
-            assert_eq!(run(home, &firm.move_from(0, journal))["old_journal_is_stale"], is_stale);
+            let vouching = if is_stale { " --credited desk --credited till" } else { "" };
+            assert_eq!(
+                run(home, &(firm.move_from(0, journal) + vouching))["old_journal_is_stale"],
+                is_stale
+            );
         }
     };
     let wallet = firm.serve("next", &config, moving).await;

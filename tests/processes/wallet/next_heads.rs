@@ -51,7 +51,7 @@ async fn a_resend_pays_nothing_again_and_a_failed_order_stays_failed() {
 
     settle(&firm).await;
     firm.crash().await;
-    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
     firm.process.stop().await.unwrap();
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
     let wallet = firm.serve("next", &config, after).await;
@@ -81,7 +81,7 @@ async fn an_archive_stands_in_for_a_lost_journal() {
     let after = |home: &Path| {
         assert_fails(home, "wallet init --after ../archive", "archive save");
         run(&firm.net.folder(member(0)), &save);
-        run(home, "wallet init --after ../archive");
+        run(home, "wallet init --after ../archive --credited desk");
     };
     let wallet = firm.serve("next", &config, after).await;
     assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
@@ -103,9 +103,13 @@ async fn a_journal_from_another_ledger_keeps_its_ids_and_doubts_the_rest() {
     next.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
     let mut config = next.config.clone();
     config["accounts"] = firm.config["accounts"].clone();
-    let wallet = firm
-        .serve("next", &config, |home| _ = run(home, "wallet init --after ../first/journal"))
-        .await;
+    let after = |home: &Path| {
+        let init = "wallet init --after ../first/journal --credited desk";
+        assert_fails(home, init, "--other-ledger");
+        firm.keep_first_key(&next, 0);
+        run(home, &format!("{init} --other-ledger"));
+    };
+    let wallet = firm.serve("next", &config, after).await;
     let mut order = firm.order("wage", 250);
     let again = wallet.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
     assert_eq!(again["transfer"], paid["transfer"]);
@@ -149,7 +153,7 @@ async fn a_changed_key_makes_no_new_account_in_the_next_head() {
 async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_keep() {
     let (firm, config, _) = firm_of_two_heads().await;
     settle(&firm).await;
-    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
     let asked = firm.call(Method::GET, "/v1/payments/asked", &Value::Null).await;
     firm.process.stop().await.unwrap();
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
@@ -171,7 +175,7 @@ async fn pay_anew(wallet: &Service, id: &str) {
     assert_eq!(send_dated(wallet, id, Some(Time::now())).await["status"], "saved");
 }
 
-fn is_sent_on(reply: &Value) -> bool {
+pub fn is_sent_on(reply: &Value) -> bool {
     reply["error"]["message"].as_str().is_some_and(|it| it.contains("the next head"))
 }
 
@@ -180,11 +184,11 @@ async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_hea
     let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
     let other = firm.serve("second", &firm.config, init).await;
     settle(&firm).await;
-    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
     assert_eq!(send_dated(&other, "dated", before).await["code"], "head_settled");
     let mut named = other.order("named", 7);
     named["to"] = json!(firm.payee.named(firm.net.plan().manifests[0].head_id()));
-    assert_eq!(other.call(Method::POST, "/v1/payments", &named).await["code"], "head_settled");
+    assert!(is_sent_on(&other.call(Method::POST, "/v1/payments", &named).await));
     let since = Some(Time::now());
     let newer = send_dated(&other, "newer", since).await;
     firm.process.stop().await.unwrap();
@@ -209,7 +213,7 @@ async fn every_journal_that_is_given_counts_and_nothing_is_paid_that_one_fails_l
     other.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
     settle(&firm).await;
     for (wallet, id) in [(&*firm, "here"), (&other, "there")] {
-        assert_eq!(wallet.pay(id, 7).await["code"], "head_settled");
+        assert_eq!(wallet.pay_old(id, 7).await["code"], "head_settled");
         wallet.process.stop().await.unwrap();
     }
     let all = ["first", "second", "behind"].map(|it| format!(" --after ../{it}/journal")).concat();
@@ -222,7 +226,7 @@ async fn every_journal_that_is_given_counts_and_nothing_is_paid_that_one_fails_l
     assert_eq!(next.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
 
     firm.crash().await;
-    assert_eq!(send_dated(&firm, "later", None).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("later", 7).await["code"], "head_settled");
     assert_eq!(send_dated(&next, "later", None).await["error"]["code"], "pruned");
     pay_anew(&next, "new").await;
     assert_eq!(paid_in_next_head(&firm).await, 7);
@@ -235,7 +239,7 @@ async fn a_token_that_is_taken_away_after_the_settlement_works_nowhere() {
     let other = with_copied_list(&firm, "second").await;
     settle(&firm).await;
     for wallet in [&*firm, &other] {
-        assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
+        assert_eq!(wallet.pay_old("late", 7).await["code"], "head_settled");
     }
     remove_token(&other).await;
     assert_is_refused(&firm, &made).await;
@@ -257,8 +261,8 @@ async fn an_order_with_no_date_and_no_head_stays_failed_without_its_journal() {
     let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
     let other = firm.serve("second", &firm.config, init).await;
     settle(&firm).await;
-    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
-    assert_eq!(other.pay("elsewhere", 7).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
+    assert_eq!(other.pay_old("elsewhere", 7).await["code"], "head_settled");
     firm.process.stop().await.unwrap();
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
     let next = firm.serve("next", &config, after).await;

@@ -4,28 +4,67 @@ use headwater_http::Token;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::firm::{Firm, Service, init};
 use super::liar::Lie;
 use super::lies::firm_with_liar;
+use crate::support::run;
+
+/// The firm's file with one more token, and that token.
+fn with_token(firm: &Firm, mut grant: Value) -> (Value, String) {
+    let (token, mut config) =
+        (Token::create(&firm.folder.path().join("shop")), firm.config.clone());
+    (grant["file"], grant["scope"]) = (json!("../shop"), json!("pay"));
+    config["api"]["tokens"].as_array_mut().unwrap().push(grant);
+    (config, token.unwrap().secret().into())
+}
+
+async fn submit_with(wallet: &mut Service, token: &str, id: &str) {
+    let own = std::mem::replace(&mut wallet.token, token.into());
+    assert_eq!(wallet.submit(id, 900).await["status"], "pending");
+    wallet.token = own;
+}
+
+async fn ending(wallet: &Service, id: &str) -> Value {
+    let path = format!("/v1/payments/{id}");
+    wallet.until(Method::GET, &path, &Value::Null, |it| it["final"] == true).await["status"].take()
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: an order outlives a token of the file")]
 async fn an_order_ends_with_a_limited_token_of_the_file() {
     let (mut firm, liar) = firm_with_liar().await;
     firm.config["members"].as_array_mut().unwrap().pop();
-    let without = firm.config.clone();
-    let shop = Token::create(&firm.folder.path().join("shop")).unwrap();
-    let grant = json!({ "file": "../shop", "scope": "pay", "accounts": [firm.account], "id_prefix": "shop:" });
-    firm.config["api"]["tokens"].as_array_mut().unwrap().push(grant);
-    let mut wallet = firm.serve("first", &firm.config, super::firm::init).await;
+    let (config, shop) =
+        with_token(&firm, json!({ "accounts": [firm.account], "id_prefix": "shop:" }));
+    let mut wallet = firm.serve("first", &config, init).await;
     wallet.status_when(|it| it["role"] == "paying").await;
     liar.tell(Lie::DropsTransfers);
-    let own = std::mem::replace(&mut wallet.token, shop.secret().into());
-    assert_eq!(wallet.submit("shop:a", 900).await["status"], "pending");
-    wallet.token = own;
-    wallet.restart_with(&without).await;
+    submit_with(&mut wallet, &shop, "shop:a").await;
+    submit_with(&mut wallet, &shop, "shop:resent").await;
+    wallet.submit("shop:resent", 900).await;
+    wallet.restart_with(&firm.config).await;
     liar.tell(Lie::None);
-    let ended = wallet
-        .until(Method::GET, "/v1/payments/shop:a", &Value::Null, |it| it["final"] == true)
-        .await;
-    assert!(ended["status"] == "cancelled", "known issue: an order outlives a token of the file");
+    assert_eq!(ending(&wallet, "shop:a").await, "cancelled");
+    assert_eq!(ending(&wallet, "shop:resent").await, "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reload_ends_an_order_that_a_partner_has_handed_over() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let (mut config, shop) = with_token(&firm, json!({}));
+    let mut first = firm.serve("first", &config, init).await;
+    first.pay("early", 1).await;
+    let mut second = firm.serve("second", &config, |home| _ = run(home, "wallet init")).await;
+    second.pay("later", 1).await;
+    liar.tell(Lie::DropsPayments);
+    submit_with(&mut first, &shop, "a").await;
+    config["partner"] = json!({ "url": *second.url.lock().unwrap(), "token_file": "../token" });
+    first.restart_with(&config).await;
+    second.status_when(|it| it["pending"] == 1).await;
+    first.process.kill();
+    submit_with(&mut second, &shop, "b").await;
+    second.reload_with(&firm.config);
+    for id in ["a", "b"] {
+        assert_eq!(ending(&second, id).await, "cancelled");
+    }
 }

@@ -166,7 +166,7 @@ async fn a_first_ledger_url_that_is_stuck_hides_no_settlement() {
     let has_settled = || async { client.settled_header(head).await?.context("not yet") };
     wait_for(None, has_settled).await.unwrap();
     let firm = firm.started().await;
-    assert_eq!(firm.pay("late", 1).await["code"], "head_settled");
+    assert_eq!(firm.pay_old("late", 1).await["code"], "head_settled");
 }
 
 #[tokio::test]
@@ -176,7 +176,7 @@ async fn a_reader_of_the_list_sees_each_id_that_fails_after_the_settlement() {
     firm.status_when(|it| it["condition"] == "settled").await;
     let mut path = "/v1/payments".to_owned();
     for number in 0..12 {
-        let failed = firm.pay(&format!("late-{number}"), 1).await;
+        let failed = firm.pay_old(&format!("late-{number}"), 1).await;
         let page = firm.call(Method::GET, &path, &Value::Null).await;
         assert_eq!(page["payments"], json!([failed]));
         path = format!("/v1/payments?from={}", text(&page["next"]));

@@ -98,7 +98,7 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
     let other = firm.serve("second", &firm.config, init).await;
     settle(&firm).await;
     for (wallet, id) in [(&*firm, "late"), (&other, "rent"), (&other, "water")] {
-        assert_eq!(wallet.pay(id, 7).await["code"], "head_settled");
+        assert_eq!(send_dated(wallet, id, before).await["code"], "head_settled");
     }
     firm.process.stop().await.unwrap();
     link_as_thief(&firm, NEXT, Note::Paid(IdHash::of("rent"))).await;

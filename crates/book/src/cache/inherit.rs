@@ -184,6 +184,8 @@ impl Task {
             batch: None,
             is_bulk,
             token: None,
+            caller: None,
+            arrived_ms: None,
         }
     }
 }

@@ -142,6 +142,7 @@ impl<R: Rows> Engine<R> {
     /// A later task for an id replaces an earlier one.
     pub(super) fn keep(&mut self, task: Task, was_signed: bool) {
         self.tokens.note_task(&task);
+        self.callers.note_task(&task);
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
         let line = self.line_for(&task, false);

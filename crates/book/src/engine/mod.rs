@@ -4,6 +4,7 @@ mod accounts;
 mod adopting;
 mod answers;
 mod batches;
+mod callers;
 mod doubts;
 mod endings;
 mod formers;
@@ -92,6 +93,7 @@ pub struct Engine<R> {
     lines: lines::Lines,
     offers: offers::Checks,
     tokens: tokens::Tokens,
+    callers: callers::Callers,
     batches: Vec<batches::Batch>,
     wholes: wholes::Wholes,
     clock: signing::HeadClock,
@@ -130,6 +132,7 @@ impl<R: Rows> Engine<R> {
             lines: Default::default(),
             offers: Default::default(),
             tokens: Default::default(),
+            callers: <_>::default(),
             batches: Vec::new(),
             wholes: Default::default(),
             clock: Default::default(),
@@ -184,6 +187,7 @@ impl<R: Rows> Engine<R> {
         self.read_on()?;
         self.blame_listing();
         self.prepare()?;
+        self.follow_callers();
         self.follow_tokens()?;
         self.review_wholes();
         self.sign_all();

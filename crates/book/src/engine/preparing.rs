@@ -73,7 +73,8 @@ impl<R: Rows> Engine<R> {
         self.stage == Stage::Ready && self.has_caught_up() && !is_elsewhere
     }
 
-    pub(super) fn has_ended(&self) -> bool {
+    /// The head has settled, and the wallet has read all of it.
+    pub fn has_ended(&self) -> bool {
         self.is_settled() && self.standing() == Standing::Current
     }
 

@@ -14,12 +14,16 @@ use crate::*;
 pub const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
 
 impl<R: Rows> Engine<R> {
-    /// In the head that has settled: the next one would pay it. So it might for a new cancellation
-    /// with no date, whose order is still on its way with one.
+    /// In the head that has settled: the next one would pay it. So it might an id with no date, whose
+    /// order can follow with its true one. A command's journal frees the ids that fail for that.
     pub(super) fn refuse_to_fail(&self, task: &Task, is_new: bool) -> Option<Refusal> {
         let settled_ms = self.status?.settled_ms.unwrap_or(self.clock.time_ms());
-        let may_be_later = task.created_at_ms.is_none() && is_new && task.verdict.is_some();
-        (may_be_later || task.created_at_ms >= Some(settled_ms)).then_some(Refusal::Settled)
+        let may_be_later = match task.created_at_ms {
+            Some(created_at_ms) => created_at_ms >= settled_ms,
+            None if self.is_command => is_new && task.verdict.is_some(),
+            None => is_new || task.arrived_ms >= Some(settled_ms),
+        };
+        may_be_later.then_some(Refusal::Settled)
     }
 
     /// For a pending order from after the settlement. It stays listed, and its caller is sent on.

@@ -36,6 +36,7 @@ impl<R: Rows> Engine<R> {
             if request.action == Action::Cancel && !request.is_look() {
                 self.cancel(key);
             }
+            self.note_resend(key, request);
             if self.is_surely_open(key)? {
                 Ok(self.report_open(key))
             } else {
@@ -162,6 +163,8 @@ impl<R: Rows> Engine<R> {
             batch: None,
             is_bulk: request.is_bulk,
             token: request.token,
+            caller: request.caller,
+            arrived_ms: request.arrived_ms,
         })
     }
 

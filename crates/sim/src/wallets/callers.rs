@@ -65,6 +65,8 @@ impl World {
             valid_until: *valid_until,
             is_bulk: *is_bulk,
             token: None,
+            caller: None,
+            arrived_ms: Some(self.wall_ms()),
             only_asks: false,
         }
     }

@@ -61,7 +61,7 @@ impl World {
     fn tasks_to_end(&self, wallet: usize) -> Vec<Task> {
         let mut tasks =
             self.wallets[wallet].engine.as_ref().expect("it runs").open_tasks(usize::MAX);
-        tasks.retain(|it| self.head.settled_ms.is_none_or(|ms| it.created_at_ms < Some(ms)));
+        tasks.retain(|it| self.head.settled_ms.is_none_or(|ms| it.made_by_ms() < Some(ms)));
         tasks
     }
 

@@ -258,6 +258,8 @@ impl World {
                         batch: None,
                         is_bulk,
                         token: None,
+                        caller: None,
+                        arrived_ms: None,
                     };
                     tasks.extend(past.pending.contains_key(&task.id).then_some(task));
                     continue;

@@ -55,7 +55,13 @@ impl World {
                 request.action == Action::Look
             }
             Refusal::Settled => self.head.settled_ms.is_some_and(|it| {
-                request.created_at_ms.map_or(request.action == Action::Cancel, |date| date >= it)
+                let own = &self.wallets[wallet];
+                let mut pending = own.engine.iter().flat_map(|it| it.open_tasks(usize::MAX));
+                match request.created_at_ms {
+                    Some(date) => date >= it,
+                    None if own.is_command => request.action == Action::Cancel,
+                    None => !pending.any(|task| task.id == *id && task.made_by_ms() < Some(it)),
+                }
             }),
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");

@@ -25,8 +25,8 @@ pub struct List {
 }
 
 impl List {
-    pub fn is_in(folder: &Path) -> bool {
-        folder.join(FIRST_FILE).exists()
+    pub fn is_in(folder: &Path) -> Result<bool> {
+        crate::journal::exists(&folder.join(FIRST_FILE)).with_context(|| super::damaged(folder))
     }
 
     pub fn create(folder: &Path, scope: Scope, ids: Ids) -> Result<()> {

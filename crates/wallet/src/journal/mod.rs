@@ -64,9 +64,8 @@ pub(crate) struct Contents {
 
 impl Journal {
     pub(crate) fn check_is_free(folder: &Path) -> Result<()> {
-        let is_empty = !folder.exists() || fs::read_dir(folder)?.next().is_none();
-        let is_unfinished =
-            folder.join(DRAFT_FOLDER).exists() && Self::check_exists(folder).is_err();
+        let is_empty = !exists(folder)? || fs::read_dir(folder)?.next().is_none();
+        let is_unfinished = exists(&folder.join(DRAFT_FOLDER))? && !Self::is_in(folder)?;
         ensure!(
             is_empty || is_unfinished,
             "{} is not empty, and is left as it is",
@@ -88,7 +87,7 @@ impl Journal {
         Self::check_is_free(folder)?;
         // A cache that lacks part of what it is to inherit must not pass for a journal.
         let draft = folder.join(DRAFT_FOLDER);
-        if draft.exists() {
+        if exists(&draft)? {
             fs::remove_dir_all(&draft)?;
         }
         let mut cache = Cache::open(Store::open(&draft, TABLE)?)?;
@@ -113,17 +112,20 @@ impl Journal {
         let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
         let draft = folder.join(DRAFT_FOLDER);
         fs::create_dir_all(&draft)?;
-        for name in [ORDERS_FILE, CACHE_FOLDER].iter().filter(|it| folder.join(it).exists()) {
+        for name in existing(folder, [ORDERS_FILE, CACHE_FOLDER])? {
             fs::rename(folder.join(name), draft.join(name))?;
         }
         Ok(())
     }
 
-    /// Fails if there is none. It opens nothing, so a wallet may be running.
+    /// It opens nothing, so a wallet may be running.
+    pub(crate) fn is_in(folder: &Path) -> Result<bool> {
+        Ok(!existing(folder, [ORDERS_FILE, CACHE_FOLDER])?.is_empty() || released::is_in(folder)?)
+    }
+
     pub(crate) fn check_exists(folder: &Path) -> Result<()> {
         ensure!(
-            [ORDERS_FILE, CACHE_FOLDER].iter().any(|it| folder.join(it).exists())
-                || released::is_in(folder),
+            Self::is_in(folder)?,
             "there is no journal in {}. If this wallet has run before, find its journal or a \
              backup. If it is new, or those are lost, run `headwater wallet init`",
             folder.display()
@@ -206,7 +208,7 @@ impl Contents {
         if opened.is_none() {
             released::set_aside(folder)?;
         }
-        if released::is_in(folder) {
+        if released::is_in(folder)? {
             if opened.as_ref().is_none_or(|it| it.1.is_none()) {
                 drop(opened);
                 old_addresses = released::import(folder, head, kind, &mut damage)?;
@@ -300,8 +302,24 @@ fn open_cache(
     opened.with_context(|| format!("cannot open {}", path.display()))
 }
 
+/// Unlike [`Path::exists`], it takes no error for a no.
+pub(crate) fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The same for [`Path::is_dir`].
+pub(crate) fn is_folder(path: &Path) -> Result<bool> {
+    Ok(exists(path)? && path.metadata()?.is_dir())
+}
+
+/// Those of `names` that the folder has.
+fn existing<'a>(folder: &Path, names: [&'a str; 2]) -> Result<Vec<&'a str>> {
+    let found = names.map(|name| Ok(exists(&folder.join(name))?.then_some(name)));
+    found.into_iter().filter_map(Result::transpose).collect()
+}
+
 fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
-    if to.exists() {
+    if to.try_exists()? {
         fs::remove_dir_all(to)?;
     }
     fs::rename(from, to)?;

@@ -11,8 +11,8 @@ use headwater_book::{Cache, Task};
 use headwater_format::{Address, HeadId};
 
 use super::{
-    CACHE_FOLDER, Kind, Log, ORDERS_FILE, Store, TABLE, check_head, explain_damage, move_folder,
-    tables,
+    CACHE_FOLDER, Kind, Log, ORDERS_FILE, Store, TABLE, check_head, existing, exists,
+    explain_damage, move_folder, tables,
 };
 
 /// The one table of an older cache.
@@ -22,8 +22,8 @@ const SET_ASIDE: &str = "released-cache";
 /// Newest first. Releases 0.6.0 and 0.7.0 kept the second until they had held it against history.
 const OLD_CACHES: [&str; 2] = [SET_ASIDE, "old-cache"];
 
-pub fn is_in(folder: &Path) -> bool {
-    OLD_CACHES.iter().any(|it| folder.join(it).exists()) || tables::are_in(folder)
+pub fn is_in(folder: &Path) -> Result<bool> {
+    Ok(!existing(folder, OLD_CACHES)?.is_empty() || tables::are_in(folder)?)
 }
 
 /// Call it with a cache that has no table of this release's.
@@ -52,14 +52,15 @@ pub fn import(
         Ok(())
     };
     let mut caches = Vec::new();
-    for name in OLD_CACHES.into_iter().filter(|it| folder.join(it).exists()) {
+    for name in existing(folder, OLD_CACHES)? {
         match Store::open(&folder.join(name), OLD_TABLE).and_then(|it| Ok((old::head_of(&it)?, it)))
         {
             Ok((head, rows)) => caches.push((name, head, rows)),
             Err(why) => complain(name, why)?,
         }
     }
-    let tables = tables::are_in(folder).then(|| tables::Tables::open(folder)).transpose()?;
+    let has_tables = tables::are_in(folder)?;
+    let tables = has_tables.then(|| tables::Tables::open(folder)).transpose()?;
     let orders = Log::read::<Task>(&folder.join(ORDERS_FILE))?;
     let mut heads = caches
         .iter()
@@ -71,7 +72,7 @@ pub fn import(
     heads.try_for_each(|found| check_head(folder, found, head))?;
 
     let path = folder.join(CACHE_FOLDER);
-    path.exists().then(|| fs::remove_dir_all(&path)).transpose()?;
+    exists(&path)?.then(|| fs::remove_dir_all(&path)).transpose()?;
     let mut import = Import::new(Cache::open(Store::open(&path, TABLE)?)?, head);
     for (name, _, rows) in &caches {
         let imported = if is_command { import.cache_of_command(rows) } else { import.cache(rows) };
@@ -79,7 +80,7 @@ pub fn import(
     }
     let tasks = tables.map_or(Ok(orders.tasks), |it| it.read(accounts, &mut import))?;
     if !is_command {
-        damage.extend(orders.damage.filter(|_| !tables::are_in(folder)).map(explain_damage));
+        damage.extend(orders.damage.filter(|_| !has_tables).map(explain_damage));
         Log::write(&folder.join(ORDERS_FILE), head, &import.open_tasks(tasks)?)?;
     }
     let addresses = import.addresses();
@@ -89,7 +90,6 @@ pub fn import(
 
 /// Call it once the new cache has a head.
 pub fn remove(folder: &Path) -> Result<()> {
-    let caches = OLD_CACHES.iter().map(|it| folder.join(it)).filter(|it| it.exists());
-    caches.into_iter().try_for_each(fs::remove_dir_all)?;
+    existing(folder, OLD_CACHES)?.iter().try_for_each(|it| fs::remove_dir_all(folder.join(it)))?;
     tables::remove(folder)
 }

@@ -54,12 +54,12 @@ pub struct Tables {
     _lock: File,
 }
 
-pub fn are_in(folder: &Path) -> bool {
-    folder.join(COMMITS_FILE).exists()
+pub fn are_in(folder: &Path) -> Result<bool> {
+    super::exists(&folder.join(COMMITS_FILE))
 }
 
 pub fn remove(folder: &Path) -> Result<()> {
-    if are_in(folder) && folder.join(TABLES_FOLDER).is_dir() {
+    if are_in(folder)? && super::is_folder(&folder.join(TABLES_FOLDER))? {
         headwater_files::remove(&folder.join(COMMITS_FILE))?;
         fs::remove_dir_all(folder.join(TABLES_FOLDER))?;
     }
@@ -100,6 +100,8 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
         batch: None,
         is_bulk: false,
         token: None,
+        caller: None,
+        arrived_ms: None,
     }
 }
 

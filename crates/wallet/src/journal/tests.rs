@@ -23,6 +23,8 @@ pub fn task(id: &str) -> Task {
         batch: None,
         is_bulk: false,
         token: None,
+        caller: None,
+        arrived_ms: None,
     }
 }
 

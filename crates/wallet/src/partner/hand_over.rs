@@ -7,13 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_book::{IdHash, Order, Rest, SeriesId, Task, Unpaid};
 use headwater_client::api::ApiError;
+use headwater_format::Hash;
 use reqwest::{Method, RequestBuilder};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::STATUS_TIMEOUT;
 use crate::state::ServiceState;
-use crate::{RemoteWallet, Time};
+use crate::{RemoteWallet, Time, callers};
 
 /// After so many, it looks again at whether the partner is paying.
 const REQUESTS_AT_ONCE: usize = 1000;
@@ -43,7 +44,10 @@ impl HandOver {
         let pending = service.core.inspect(|wallet| wallet.open_tasks(usize::MAX)).await;
         let (parcels, mut outcome) = (self.parcels(pending.context("stopping")?), Ok(()));
         for tasks in parcels.into_iter().take(REQUESTS_AT_ONCE) {
-            let request = request(service, partner, &tasks).query(&[("wait_ms", 0)]);
+            let mut request = request(service, partner, &tasks).query(&[("wait_ms", 0)]);
+            if let Some(caller) = tasks[0].caller {
+                request = request.header(callers::HEADER, Hash(caller).to_string());
+            }
             match partner.send::<IgnoredAny>(request).await {
                 Ok(_) => self.taken.extend(tasks.iter().map(|it| (it.key, it.verdict))),
                 Err(error) if error.is::<ApiError>() => {

@@ -3,6 +3,7 @@
 use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Arc;
 
+use axum::http::HeaderMap;
 use headwater_book::{
     Action, Ending, Kind, Order, Refusal, Reply, Report, Request, SeriesId, State, Task, Unpaid,
 };
@@ -18,7 +19,7 @@ use tokio::time::{Duration, Instant};
 
 use super::{ServiceState, bad};
 use crate::report::PaymentId;
-use crate::{Node, Time, explain_refusal};
+use crate::{Node, Time, callers, explain_refusal};
 
 const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -192,7 +193,12 @@ impl ServiceState {
         Ok(())
     }
 
-    pub(super) fn order(&self, grant: &Grant, mut body: OrderBody, kind: Kind) -> Result<Request> {
+    pub(super) fn order(
+        &self,
+        (grant, headers): (&Grant, &HeaderMap),
+        mut body: OrderBody,
+        kind: Kind,
+    ) -> Result<Request> {
         body.refuse_strays(kind)?;
         if body.reference.len() > MAX_REFERENCE_BYTES {
             return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
@@ -224,6 +230,8 @@ impl ServiceState {
             valid_until: body.valid_until,
             is_bulk: body.bulk == Some(true),
             token,
+            caller: token.is_none().then(|| callers::of_request(&self.access, grant, headers)),
+            arrived_ms: Some(Time::now().0),
             only_asks: false,
         })
     }

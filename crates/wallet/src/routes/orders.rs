@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use axum::routing::{get, post};
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use headwater_book::{Action, Kind, Order, Refusal, Reply, Request, Rest};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_http::access::Grant;
@@ -99,10 +99,11 @@ pub fn routes() -> Routes {
             async move |State(service): Shared,
                         Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
+                        headers: HeaderMap,
                         body: Body| {
                 let mut order = body.json()?;
                 service.prepare(&grant, std::slice::from_mut(&mut order)).await?;
-                let request = service.order(&grant, order, kind)?;
+                let request = service.order((&grant, &headers), order, kind)?;
                 service.take(&grant, request, query.wait_ms).await
             },
         )
@@ -146,6 +147,7 @@ async fn batch(
     State(service): Shared,
     Extension(grant): Caller,
     Query(query): Query<WaitQuery>,
+    headers: HeaderMap,
     request: axum::extract::Request,
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
@@ -161,7 +163,7 @@ async fn batch(
             return Err(at(ErrorCode::BadRequest, "an earlier payment has the same `id`"));
         }
         let kind = body.kind.unwrap_or(Kind::Payment);
-        let request = service.order(&grant, body, kind);
+        let request = service.order((&grant, &headers), body, kind);
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     if rest.is_some() && !whole {
@@ -209,7 +211,11 @@ pub fn reads() -> Routes {
 
 impl IdQuery {
     fn request(&self, PaymentId(id): PaymentId, action: Action) -> Request {
-        Request { created_at_ms: self.created_at.map(|time| time.0), ..Request::new(id, action) }
+        Request {
+            created_at_ms: self.created_at.map(|time| time.0),
+            arrived_ms: Some(Time::now().0),
+            ..Request::new(id, action)
+        }
     }
 }
 

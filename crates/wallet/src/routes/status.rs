@@ -36,6 +36,7 @@ pub struct Status {
     pub head: HeadId,
     pub role: &'static str,
     pub instance: String,
+    pub journal_id: String,
     pub term: u64,
     pub book: Option<Address>,
     pub ledger_height: Option<u64>,
@@ -210,6 +211,7 @@ impl ServiceState {
                 Standing::Barred(_) => "replaced",
             },
             instance: self.instance.clone(),
+            journal_id: self.readers.journal_id.clone(),
             term: self.term.load(Relaxed),
             book,
             // Expiry goes by final blocks.

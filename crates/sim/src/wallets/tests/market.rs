@@ -129,7 +129,12 @@ impl Market {
         let call = &mut self.calls[id];
         let action = if is_cancel { Action::Cancel } else { Action::Pay(call.order.clone()) };
         let engine = &mut self.wallets[call.firm + 2 * self.dice.index(2)].0;
-        match engine.request(Request::new(id.to_string(), action)).unwrap() {
+        // A settled head fails an order that is new to a wallet only by its date.
+        let created_at_ms = self.head.settled.map(|_| 0);
+        match engine
+            .request(Request { created_at_ms, ..Request::new(id.to_string(), action) })
+            .unwrap()
+        {
             Ok(Report { state: State::Ended { ending, .. }, .. }) => {
                 match (call.told.replace(ending), ending) {
                     (Some(told), _) if told != ending => {

@@ -36,6 +36,11 @@ fn an_order_stays_failed_although_a_thief_is_first_to_link_its_id_in_the_next_he
                 world.invoice("rent", 5);
                 world.invoices.all.get_mut("rent").unwrap().created_at_ms.take_if(|_| !has_date);
                 world.serve(0)?;
+                // With no date, it fails only if it is pending from before the settlement.
+                if !has_date {
+                    let order = world.order_for(0, "rent", 0);
+                    world.request(0, Request { arrived_ms: Some(0), ..order })?;
+                }
                 world.settle();
                 assert!(has_ended(Unpaid::Settled)(&world.pay(0, "rent", MAIN)?));
                 world.go_to_next_head()?;

@@ -1,0 +1,175 @@
+//! A feed has only its own head's payments, so income that is left behind unread is never credited.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use headwater_book::Signer;
+use headwater_format::{Address, Asset};
+use headwater_store::{Cursor, Lens};
+
+use super::Legacy;
+use crate::incoming::Part;
+use crate::readers::{self, Facts};
+use crate::sub_accounts::SubAccounts;
+use crate::webhook::Delivered;
+use crate::{Setup, keys};
+
+/// Where money may have come in.
+pub type Pockets = BTreeSet<(Address, Asset)>;
+
+/// What the old journals show of the firm's webhook and readers.
+struct Evidence {
+    settled: u64,
+    posted: Vec<Delivered>,
+    readers: Facts,
+}
+
+fn addresses(signer: &Signer) -> impl Iterator<Item = Address> {
+    [signer.address].into_iter().chain(signer.formers.iter().copied())
+}
+
+impl Setup {
+    /// `credited` names the accounts for which the operator vouches. Those that are `under_way` have
+    /// begun to move, so only what is known to be unread holds them up.
+    pub(crate) fn require_all_credited(
+        &self,
+        (legacy, pockets): (&Legacy, &Pockets),
+        credited: &[String],
+        under_way: &[Address],
+    ) -> Result<()> {
+        if let Some(name) = credited.iter().find(|it| !self.signers.contains_key(*it)) {
+            bail!("--credited {name}: the wallet's file has no account of that name");
+        }
+        let settled = match &legacy.journals[..] {
+            [] => legacy.archived.last().map(|it| it.settled.number),
+            _ => legacy.settled,
+        };
+        let Some(settled) = settled else { return Ok(()) };
+        let folders = || legacy.journals.iter().map(|it| it.folder.as_path());
+        let posted = folders().map(|it| Delivered::read(it, &mut Vec::new()));
+        let evidence = Evidence {
+            settled,
+            posted: posted.collect::<Result<_>>()?,
+            readers: Facts::of(folders())?,
+        };
+        let unvouched = || self.signers.iter().filter(|it| !credited.contains(it.0));
+        for (name, signer) in unvouched() {
+            let why = self.unposted(&evidence, signer).or_else(|| evidence.unread(signer));
+            let unasked = || {
+                evidence.unasked(signer, pockets).filter(|_| !under_way.contains(&signer.address))
+            };
+            if let Some(why) = why.or_else(unasked) {
+                bail!(
+                    "this head's feeds never show what `accounts.{name}` got in the old head, and {why}. \
+                     If you cannot, credit that from a statement, and add --credited {name}"
+                );
+            }
+        }
+        for (name, signer) in unvouched().filter(|it| !under_way.contains(&it.1.address)) {
+            if let Some(why) = legacy.why_readers_are_unknown(signer)? {
+                bail!(
+                    "nothing shows that your programs have read all that `accounts.{name}` got in the \
+                     old head, as {why}. This head's feeds never show that: make sure that all of it \
+                     is credited, if need be from a statement, and add --credited {name}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn unposted(&self, evidence: &Evidence, signer: &Signer) -> Option<String> {
+        let (webhook, settled) = (self.remotes.webhook.as_ref(), evidence.settled);
+        let lens = webhook.map_or(Lens::of(Asset::COIN), |it| it.lens);
+        let next = [Part::Own, Part::SubAccounts].into_iter().find_map(|part| {
+            let is_wanted = webhook.is_some_and(|it| it.parts().contains(&part));
+            let place = addresses(signer).find_map(|it| evidence.place_of(it, part, lens));
+            // No place can be past a settlement on another ledger, so there only the file counts.
+            let place = place.filter(|_| is_wanted || settled < u64::MAX);
+            place.map(|it| it.snapshot).or(is_wanted.then_some(1)).filter(|it| *it <= settled)
+        })?;
+        Some(format!(
+            "the webhook may not have posted that from snapshot {next} on: run the wallet there until \
+             it has, and give its journal as --after"
+        ))
+    }
+
+    /// For when the old head's balances are not at hand: each open address, in each of its assets.
+    pub(super) async fn possible_pockets(&self, legacy: &Legacy) -> Result<Pockets> {
+        let Some(last) = legacy.journals.last().filter(|_| legacy.settled.is_some()) else {
+            return Ok(Pockets::new());
+        };
+        let (head, mut addresses) = (last.contents.head, self.listed());
+        for journal in &legacy.journals {
+            addresses.extend(SubAccounts::opened_in(&journal.folder, head)?);
+        }
+        let on_ledger = self.verifier.ledger()?.head(head).await?;
+        let assets = on_ledger.iter().flat_map(|it| it.manifest.units()).map(|it| it.asset);
+        let at_each = |asset| addresses.iter().map(move |address| (*address, asset));
+        Ok(assets.flat_map(at_each).collect())
+    }
+}
+
+impl Evidence {
+    fn place_of(&self, account: Address, part: Part, lens: Lens) -> Option<Cursor> {
+        self.posted.iter().filter_map(|it| it.least((account, part), lens)).max()
+    }
+
+    fn unread(&self, signer: &Signer) -> Option<String> {
+        let reader = addresses(signer).find_map(|it| self.readers.unfinished_reader_of(it))?;
+        Some(format!(
+            "a reader of /v1/incoming ({reader}) may not have seen all of that: run the wallet there \
+             until the reader has had an empty page that is caught up"
+        ))
+    }
+
+    /// An account that credits from its feeds may have money of a kind for which it never asked.
+    fn unasked(&self, signer: &Signer, pockets: &Pockets) -> Option<String> {
+        let (account, coin) = (signer.address, Lens::of(Asset::COIN));
+        if !self.readers.has_reader_of(account) && self.place_of(account, Part::Own, coin).is_none()
+        {
+            return None;
+        }
+        let is_posted = |address: Address, asset: Asset| {
+            let part = if address.is_sub_account() { Part::SubAccounts } else { Part::Own };
+            let lens = Lens { asset: asset.is_coin().then_some(asset), offers: false };
+            self.place_of(account, part, lens).is_some_and(|it| it.snapshot > self.settled)
+        };
+        let (address, asset) = pockets.iter().find(|&&(address, asset)| {
+            address.account() == account
+                && !is_posted(address, asset)
+                && !self.readers.is_read(address, asset)
+        })?;
+        Some(format!(
+            "neither the webhook nor a reader has asked for asset {} at {address}: run the wallet there \
+             until one has had that, with `sub_accounts` or `all_assets`",
+            asset.0
+        ))
+    }
+}
+
+impl Legacy {
+    fn why_readers_are_unknown(&self, signer: &Signer) -> Result<Option<&'static str>> {
+        // With no book, it has had no wallet service.
+        if [&self.unused, &self.incomplete].iter().any(|it| it.contains(&signer.address)) {
+            return Ok(None);
+        }
+        let (mut folders, mut is_whole, mut has_run) = (Vec::new(), false, false);
+        for journal in &self.journals {
+            let has_account = addresses(signer).any(|it| journal.accounts.contains(&it));
+            if has_account || journal.accounts.is_empty() {
+                folders.push(journal.folder.as_path());
+                is_whole |= journal.is_whole;
+                has_run |= keys::has_run(&journal.folder)?;
+            }
+        }
+        Ok(if folders.is_empty() {
+            Some("no journal that had it is given")
+        } else if has_run && !is_whole {
+            Some(
+                "its journal ends before the settlement, which a run of the wallet there would mend",
+            )
+        } else {
+            readers::why_unknown(&Facts::of(folders)?)
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! In a new head, the key in an address spends again until its owner replaces it there too.
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::Address;
+use tokio::sync::watch;
+
+use super::Legacy;
+use crate::last_keys::{self, LastKeys};
+use crate::questions::Members;
+use crate::{Node, Setup};
+
+impl Setup {
+    /// It lacks each account of which neither an archive nor a journal that saw the settlement tells.
+    fn last_keys(&self, legacy: &Legacy) -> Result<LastKeys> {
+        let mut keys = LastKeys::new();
+        for journal in &legacy.journals {
+            keys.extend(last_keys::read(&journal.folder)?);
+        }
+        let archive = match legacy.journals.last().filter(|_| legacy.settled.is_some()) {
+            Some(journal) => legacy.archive_of(journal.contents.head),
+            None => legacy.archived.iter().max_by_key(|it| it.settled_ms),
+        };
+        if let Some(records) = archive.map(|it| it.open()?.records()).transpose()? {
+            let last = |it: Address| (it, records.get(&it).map_or(it.account, |record| record.key));
+            keys.extend(self.listed().into_iter().map(last));
+        }
+        Ok(keys)
+    }
+
+    pub(super) async fn require_no_revived_key(&self, legacy: &Legacy) -> Result<()> {
+        if legacy.settled.is_none() && legacy.archived.is_empty() {
+            return Ok(());
+        }
+        let last_keys = self.last_keys(legacy)?;
+        let (remotes, link) =
+            (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
+        let (members, verifier) =
+            (Members::new(remotes.1, self.verifier.clone(), link.1), &self.verifier);
+        for (name, signer) in &self.signers {
+            let (account, first) = (signer.address, signer.address.account);
+            let uses_first = first == Some(signer.key.public());
+            let last = last_keys.get(&account);
+            if first.is_none() || (uses_first && last == Some(&first)) {
+                continue;
+            }
+            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            let asked = members.ask(ask).await;
+            let record = asked
+                .with_context(|| format!("no member shows the key of `accounts.{name}`"))?
+                .record;
+            let is_chosen = record.key != first || (uses_first && record.rekeys > 0);
+            ensure!(
+                is_chosen || last.is_some() || !uses_first,
+                "nothing that is given shows whether the first key of `accounts.{name}` was replaced, and \
+                 it can spend in this head: give the old head's archive too, or a journal that has seen \
+                 the settlement. Or run `headwater rekey {account} --new-key KEY` here, with the key \
+                 that is to be good"
+            );
+            ensure!(
+                is_chosen,
+                "the first key of `accounts.{name}`, which was replaced, can spend again in this head: \
+                 run `headwater rekey {account} --new-key KEY` here, and then this command"
+            );
+        }
+        Ok(())
+    }
+}

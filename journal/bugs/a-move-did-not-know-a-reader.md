@@ -1,0 +1,17 @@
+# A move did not know of a reader, and left its income behind
+
+**Found by** a model tester, on real processes. A program read `/v1/incoming` under 0.8.0, and had not seen a payment of 250 when the head settled. The move went through, and the 250 came back as a `sweep`.
+
+**Cause.** The check took "no reader is noted as behind" for "no reader is behind". A partner's journal, a lost one, a backup and an archive all passed in the same way.
+
+**Fix.** The journals that are given must show that they know all readers. One was the wallet's first in the head, one has seen the settlement, and every journal that any of them has heard of is among them. A journal's id comes from its folder's inode and birth time, so a restored backup is another journal that knows of its original. Partners note each other's ids. A journal with no id at its start has been served by an older release. Otherwise only `--credited` goes on.
+
+**Nearby.** A webhook posts only the coin at the account's own address, unless it is told more. Nothing missed the rest at a move. Now an account that has a webhook or a reader needs one for each balance.
+
+**Options.** Refusing every account that has money and no known reader needs no ids. But each wallet that only pays would then need `--credited`, and operators would give it by habit. It would also miss a second reader. Having each journal enter itself in the book would be whole, but a standby writes no links, and nobody does after a settlement.
+
+**Still open.** A second wallet that runs beside the first, and is not named as its partner, is unknown to the first's journal.
+
+**Cost.** Every move from a head in which 0.8.0 served the wallet needs `--credited`, unless 0.8.0 had begun that move.
+
+**Tests.** `tests/processes/wallet/unread_income.rs`, and the unit tests in `readers/copies.rs`.

@@ -1,0 +1,13 @@
+# An undated order failed after a settlement, and was paid in the next head
+
+**Found by** a model tester, reading the code. An order with no date was first made after the settlement, and got a final `failed`. Resent with its true date, it was paid by a next wallet that lacked that journal.
+
+**Cause.** The next head goes by the date alone. The old head took no date for an early one.
+
+**Fix.** The wallet notes when an order arrived, and it was made no later than that. It fails an undated order only if that was before the settlement. Any other gets `not_ready`, like one that is dated later. Refusing only orders that come once the settlement is known would not do: the wallet takes orders for ten more blocks, until it is final.
+
+A command still fails an undated id, because its journal frees that id on purpose.
+
+**Cost.** A caller that sends no dates gets no final status from a head that has settled. 9 bytes for each order in the journal.
+
+**Test.** `an_order_that_failed_with_no_date_is_not_paid_with_its_true_one`.

@@ -1,0 +1,50 @@
+//! An order with no date fails at a settlement only if the wallet had it before.
+
+use std::path::Path;
+
+use headwater_devnet::wait_for;
+use headwater_wallet::Time;
+use reqwest::Method;
+
+use super::next_heads::{firm_of_two_heads, is_sent_on, send_dated};
+use crate::support::*;
+
+#[tokio::test]
+async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let (admin, ledger) = (firm.net.ledger_admin().unwrap(), firm.net.ledger_client());
+    let submit = async |id| {
+        let (made, order) = (Time::now(), firm.order(id, 7));
+        firm.until(Method::POST, "/v1/payments?wait_ms=0", &order, |it| it["status"] == "pending")
+            .await;
+        (id, made)
+    };
+    firm.net.member(member(1)).kill();
+    let before = submit("before").await;
+    admin.set_block_ms(headwater_ledger_net::BY_HAND_BLOCK_MS).await.unwrap();
+    firm.net.client(member(0)).unwrap().close(firm.head(0)).await.unwrap();
+    let settling = || async {
+        admin.mine(1).await?;
+        ledger.settled_ms(firm.head(0)).await?.ok_or(anyhow::anyhow!("it has not settled"))
+    };
+    let settled_ms = wait_for(None, settling).await.unwrap();
+    let lead = settled_ms.saturating_sub(Time::now().0) + 1;
+    tokio::time::sleep(std::time::Duration::from_millis(lead)).await;
+    let unknowing = submit("before-it-was-final").await;
+    admin.set_block_ms(200).await.unwrap();
+    assert_eq!(send_dated(&firm, before.0, None).await["code"], "head_settled");
+    let later = [unknowing, ("after", Time::now())];
+    for (id, _) in later {
+        let reply = send_dated(&firm, id, None).await;
+        assert!(is_sent_on(&reply), "{reply}");
+    }
+    firm.process.stop().await.unwrap();
+
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let next = firm.serve("next", &config, after).await;
+    assert_eq!(send_dated(&next, before.0, None).await["code"], "head_settled");
+    assert_eq!(send_dated(&next, before.0, Some(before.1)).await["code"], "head_settled");
+    for (id, made) in later {
+        assert_eq!(send_dated(&next, id, Some(made)).await["status"], "saved");
+    }
+}

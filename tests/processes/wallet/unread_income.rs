@@ -1,0 +1,114 @@
+//! No journal follows a head unless it is known that the firm has had all its income there.
+
+use headwater_format::Output;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::firm::{Firm, Service};
+use super::next_heads::{firm_of_two_heads, settle};
+use crate::support::*;
+
+const INIT: &str = "wallet init --after ../first/journal";
+
+async fn read_to_the_end(wallet: &Service, query: &str) {
+    let mut from = "0".to_owned();
+    for _ in 0..2 {
+        let path = format!("/v1/incoming?from={from}{query}");
+        let page =
+            wallet.until(Method::GET, &path, &Value::Null, |it| it["caught_up"] == true).await;
+        from = text(&page["next"]).into();
+    }
+}
+
+fn assert_both_fail(firm: &Firm, name: &str, refusal: &str) {
+    let home = firm.home_with(name, &firm.config_in(1));
+    for command in [INIT, &firm.move_from(0, "first")] {
+        assert_fails(&home, command, refusal);
+    }
+}
+
+#[tokio::test]
+async fn no_payment_is_left_behind_unread_by_a_reader_of_release_0_8() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.crash_and(|home| _ = std::fs::remove_dir_all(home.join("journal/readers"))).await;
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    // This need not be the program that read before the upgrade.
+    read_to_the_end(&firm, "").await;
+    firm.process.stop().await.unwrap();
+    assert_both_fail(&firm, "refused", "a release before 0.9.0");
+    run(&firm.home_with("next", &config), &format!("{INIT} --credited desk"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_with_a_partner_moves_only_with_both_journals() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
+    let mut paired = firm.config.clone();
+    paired["partner"] = json!({ "url": *other.url.lock().unwrap(), "token_file": "../token" });
+    firm.restart_with(&paired).await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    other.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "had a partner");
+    let home = firm.home_with("next", &config);
+    assert_fails(&home, "wallet init --after ../second/journal", "the wallet's first");
+    run(&home, &format!("{INIT} --after ../second/journal"));
+}
+
+#[tokio::test]
+async fn neither_an_archive_nor_a_stale_journal_speaks_for_readers() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.process.stop().await.unwrap();
+    settle(&firm).await;
+    assert_both_fail(&firm, "refused", "ends before the settlement");
+    let (home, archive) = (firm.home_with("next", &config), firm.folder.path().join("archive"));
+    firm.run_in(0, &format!("archive save {}", archive.display())).unwrap();
+    assert_fails(&home, "wallet init --after ../archive", "--credited desk");
+    firm.crash().await;
+    firm.stop_at_the_end().await;
+    run(&home, INIT);
+}
+
+#[tokio::test]
+async fn money_for_which_no_reader_has_asked_is_not_left_behind() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    firm.net.pay(member(1), Output::new(250, firm.account.sub_account(7))).await.unwrap();
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "").await;
+    firm.process.stop().await.unwrap();
+    assert_both_fail(&firm, "refused", "has asked for");
+    firm.crash().await;
+    firm.pay_old("later", 1).await;
+    read_to_the_end(&firm, "&sub=7").await;
+    firm.process.stop().await.unwrap();
+    run(&firm.home_with("next", &config), &firm.move_from(0, "first"));
+}
+
+#[tokio::test]
+async fn a_replaced_key_does_not_come_back_for_want_of_an_archive() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.process.stop().await.unwrap();
+    firm.run_in(0, &format!("rekey {} --no-key --key {}", firm.account, firm.owner_key())).unwrap();
+    settle(&firm).await;
+    let (home, init) = (firm.home_with("next", &config), format!("{INIT} --credited desk"));
+    assert_fails(&home, &init, "shows whether the first key");
+    firm.crash().await;
+    firm.stop_at_the_end().await;
+    assert_fails(&home, &init, "which was replaced");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a move does not know a wallet that is no partner")]
+async fn no_payment_is_left_behind_by_the_reader_of_a_second_wallet_that_is_no_partner() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
+    read_to_the_end(&other, "").await;
+    firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    let made = try_run(&firm.home_with("next", &config), INIT);
+    assert!(made.is_err(), "known issue: a move does not know a wallet that is no partner");
+}
