@@ -928,6 +928,7 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         entries: { $ref: "#/components/schemas/Count" }
+        returned: { $ref: "#/components/schemas/Amount", description: "Only after the settlement: the address's open offers, which were paid out with `amount`." }
         asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
         code: { type: string }
         decimals: { $ref: "#/components/schemas/Count" }

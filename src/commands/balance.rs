@@ -99,9 +99,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             true => client.account_balance(&address).await?,
             false => client.balance(&address).await?,
         };
-        let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
-        let (entries, snapshot) = (balance.entries, balance.snapshot);
-        out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
+        let (unit, returned) =
+            (balance.unit.clone().unwrap_or_default(), balance.returned.unwrap_or(0));
+        let amount = unit.show(balance.amount.saturating_add(returned));
+        let mut text =
+            format!("{amount} (entries: {}, snapshot: {})", balance.entries, balance.snapshot);
+        if returned > 0 {
+            write!(text, ", with {} of offers that the settlement gave back", unit.show(returned))?;
+        }
+        out.result(&balance, text);
         Ok(())
     })
 }

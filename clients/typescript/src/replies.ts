@@ -47,7 +47,11 @@ export const ErrorBody = z.object({
 export const OwnerBalance = Sum.extend({ snapshot: Count });
 export type OwnerBalance = z.output<typeof OwnerBalance>;
 
-export const Balance = OwnerBalance.extend({ entries: Count });
+export const Balance = OwnerBalance.extend({
+  entries: Count,
+  /** After the settlement: its open offers, which were paid out with `amount`. */
+  returned: Amount.optional(),
+});
 export type Balance = z.output<typeof Balance>;
 
 export const SavedBalance = OwnerBalance.extend({ may_be_outdated: z.boolean() });

@@ -43,6 +43,10 @@ pub struct Balance {
     #[serde(flatten)]
     pub unit: Option<Unit>,
     pub entries: u64,
+    /// Its open offers that the settlement gave back. It was paid out these and `amount`.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub returned: Option<u64>,
 }
 
 /// All that an owner would be paid if the head ended now.

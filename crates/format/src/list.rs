@@ -91,6 +91,14 @@ impl ListRef {
         })
     }
 
+    /// Who is paid at that place of the list, which names `address`.
+    pub fn payee(&self, place: usize, address: Address) -> Address {
+        match self.replaced >> place & 1 {
+            1 if !mutant("list-pays-replaced-keys") => Address::owner_only(address.owner),
+            _ => address,
+        }
+    }
+
     /// The entries to make on the main ledger. None unless this is the list, and it adds up.
     pub fn payouts(&self, list: &List) -> Option<Vec<Entry>> {
         let is_it = (list.hash() == self.hash || mutant("pay-any-list"))
@@ -100,11 +108,9 @@ impl ListRef {
                 .iter()
                 .all(|it| it.asset == self.asset && it.amount > 0 && !it.address.is_sub_account())
             && list.0.iter().map(|it| u128::from(it.amount)).sum::<u128>() == self.amount.into();
-        let payout = |(at, entry): (usize, &Entry)| match self.replaced >> at & 1 {
-            1 if !mutant("list-pays-replaced-keys") => {
-                Entry { address: Address::owner_only(entry.address.owner), ..*entry }
-            }
-            _ => *entry,
+        let payout = |(at, entry): (usize, &Entry)| Entry {
+            address: self.payee(at, entry.address),
+            ..*entry
         };
         is_it.then(|| list.0.iter().enumerate().map(payout).collect())
     }

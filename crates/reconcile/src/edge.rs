@@ -1,7 +1,7 @@
 //! A statement's opening or closing balance, and its proof.
 
 use anyhow::{Result, ensure};
-use headwater_format::{Asset, HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof, Unit};
+use headwater_format::{Asset, Header, HeaderProof, Manifest, PublicKey, TotalProof};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,20 @@ impl Edge {
         Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
     }
 
-    fn verify(
+    pub(crate) fn balances(&self) -> (i128, i128) {
+        (self.balance, self.others_balance)
+    }
+
+    pub(crate) fn time(&self) -> Option<Timestamp> {
+        self.time.as_ref()?.parse().ok()
+    }
+
+    /// Whether a later snapshot can have an earlier time. That ended with version 3.
+    pub(crate) fn time_may_fall(&self) -> bool {
+        self.proof.as_ref().and_then(|it| it.header.header().version_number()) < Some(3)
+    }
+
+    pub(crate) fn verify(
         &self,
         manifest: &Manifest,
         owner: Option<PublicKey>,
@@ -77,8 +90,7 @@ impl Edge {
             return Ok(if self.snapshot == 0 { Signed::Balance } else { Signed::Nothing });
         };
         ensure!(header.verify(manifest)? == self.snapshot, "its proof is for another snapshot");
-        let time = self.time.as_ref().and_then(|time| time.parse::<Timestamp>().ok());
-        let time_ms = time.and_then(|time| time.as_millisecond().try_into().ok());
+        let time_ms = self.time().and_then(|time| time.as_millisecond().try_into().ok());
         ensure!(
             self.time.is_none() || time_ms == header.header().time_ms(),
             "its time is not the one that was signed"
@@ -97,76 +109,4 @@ pub enum Signed {
     Nothing,
     Snapshot,
     Balance,
-}
-
-/// A statement as it was written in JSON.
-#[derive(Deserialize)]
-pub struct Written {
-    head: HeadId,
-    owner: Option<PublicKey>,
-    #[serde(alias = "account")]
-    address: Option<String>,
-    /// None for the coin.
-    unit: Option<Unit>,
-    opening: Edge,
-    movements: Vec<Movement>,
-    closing: Edge,
-}
-
-#[serde_as]
-#[derive(Deserialize)]
-struct Movement {
-    kind: String,
-    snapshot: u64,
-    #[serde_as(as = "DisplayFromStr")]
-    amount: i128,
-    #[serde_as(as = "DisplayFromStr")]
-    balance: i128,
-    #[serde_as(as = "DisplayFromStr")]
-    #[serde(default)]
-    others_amount: i128,
-    #[serde_as(as = "DisplayFromStr")]
-    #[serde(default)]
-    others_balance: i128,
-}
-
-impl Written {
-    /// Returns how much is signed of the end that has less.
-    pub fn verify(&self, manifest: &Manifest) -> Result<Signed> {
-        let Self { head, owner, address, unit, opening, movements, closing } = self;
-        ensure!(*head == manifest.head_id(), "it is of another head than that manifest");
-        ensure!(owner.is_none() || address.is_none(), "it names both an owner and an address");
-        let unit = unit.clone().unwrap_or_default();
-        let is_of_settlement = |it: &Movement| {
-            let kind = it.kind.trim_start_matches("others_");
-            it.snapshot == closing.snapshot && matches!(kind, "returned" | "offer_ended")
-        };
-        ensure!(
-            manifest.units().contains(&unit),
-            "its asset is not as that manifest has it: if the head has been amended, get the new one \
-             with `headwater amend fetch`"
-        );
-        let snapshots = || movements.iter().map(|it| it.snapshot);
-        ensure!(
-            movements.iter().all(|it| it.snapshot > opening.snapshot || is_of_settlement(it))
-                && [opening.snapshot]
-                    .into_iter()
-                    .chain(snapshots())
-                    .chain([closing.snapshot])
-                    .is_sorted(),
-            "its snapshots are out of order"
-        );
-        let add = |(own, others): (i128, i128), it: &Movement| {
-            let sums = (own.checked_add(it.amount)?, others.checked_add(it.others_amount)?);
-            (sums == (it.balance, it.others_balance)).then_some(sums)
-        };
-        let sums = movements.iter().try_fold((opening.balance, opening.others_balance), add);
-        ensure!(
-            sums == Some((closing.balance, closing.others_balance)),
-            "its movements do not add up"
-        );
-        Ok(opening
-            .verify(manifest, *owner, unit.asset)?
-            .min(closing.verify(manifest, *owner, unit.asset)?))
-    }
 }

@@ -20,11 +20,12 @@ mod table;
 mod trust;
 mod verify;
 mod walk;
+mod written;
 
 pub use archive::Archive;
 pub use archiver::{Archiver, Saved};
 pub use chain::Chain;
-pub use edge::{Signed, Written};
+pub use edge::Signed;
 pub use holder::{Holder, Holding};
 pub use lineage::Lineage;
 pub use render::{Format, Sheet, is_statement};
@@ -32,3 +33,4 @@ pub use source::{Source, fetch_rounds, recent_certificate};
 pub use statement::{Bound, Given, Statement, Totals};
 pub use trust::Trust;
 pub use verify::{Verified, verify};
+pub use written::Written;

@@ -1,7 +1,7 @@
 //! A round's movements as a bookkeeper sees them: one line for each payment, and none for change.
 
 use headwater_format::{Address, AppliedRound, Asset, Offered, Output, TransferId};
-use headwater_store::{Lens, Movement, MovementKind, Party};
+use headwater_store::{Lens, Movement, MovementKind, Party, Payees};
 
 pub struct Line {
     pub kind: &'static str,
@@ -44,9 +44,12 @@ impl Line {
 
 /// For each transfer and address, their amounts add up to the change in that address's balance. An
 /// owner's total counts its open offers too, so only its lines show those.
-pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
+///
+/// They are those of the first of `rounds`. The rest are the checked ones after it.
+pub fn lines(rounds: &[AppliedRound], party: Party, asset: Asset) -> Vec<Line> {
     let lens = Lens { asset: Some(asset), offers: true };
-    let (all, mut lines) = (lens.movements(round, party).collect::<Vec<_>>(), Vec::new());
+    let (payees, mut lines) = (Payees::of_first(rounds), Vec::new());
+    let all: Vec<_> = lens.movements(&rounds[0], party).map(|it| payees.name(it)).collect();
     for transfer in all.chunk_by(|one, next| one.id == next.id) {
         let (mut payers, mut places) = (Vec::new(), 0..);
         let ended_by = transfer.iter().find_map(|it| match it.kind {
@@ -95,13 +98,17 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
                     };
                     let (back, away): (Vec<_>, Vec<_>) = outputs.iter().partition(is_back);
                     if sum(outputs) == -change {
+                        let mut payees =
+                            transfer.iter().map(Movement::payees).filter(|it| !it.is_empty());
                         for it in away {
-                            let (kind, other) = match &it.offer {
-                                Some(offer) => ("offered", offer.taker),
-                                None if it.to_main_ledger => ("withdrawal", it.address),
-                                None => ("paid", it.address),
+                            let (kind, others) = match &it.offer {
+                                Some(offer) => ("offered", vec![offer.taker]),
+                                None if it.to_main_ledger => {
+                                    ("withdrawal", payees.next().expect("its payer sees each"))
+                                }
+                                None => ("paid", vec![it.address]),
                             };
-                            line(kind, vec![other], -sum([it]), &it.reference);
+                            line(kind, others, -sum([it]), &it.reference);
                         }
                         continue;
                     }

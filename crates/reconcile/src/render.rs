@@ -389,7 +389,7 @@ mod tests {
             let transfers = vec![AppliedTransfer { position: 0, transfer, debits }];
             let round =
                 AppliedRound { header: header(), certificate: None, events: vec![], transfers };
-            let [line] = &lines(&round, Party::Address(maker), Asset::COIN)[..] else {
+            let [line] = &lines(&[round], Party::Address(maker), Asset::COIN)[..] else {
                 panic!("one line")
             };
             written(Format::Json, line.id, |sheet| {

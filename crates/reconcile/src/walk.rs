@@ -97,8 +97,9 @@ impl Source {
             while chain.after() < last {
                 let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
                 chain.extend(&rounds)?;
-                for round in rounds.iter().filter(|round| round.header.number <= last) {
-                    visit(&round.header, lines(round, party, asset))?;
+                for (at, round) in rounds.iter().enumerate().filter(|it| it.1.header.number <= last)
+                {
+                    visit(&round.header, lines(&rounds[at..], party, asset))?;
                     if let (Self::Member(client, _), true) = (self, round.header.number == last) {
                         anchor.require_tied(client, &round.header, round.header.edition()).await?;
                     }
@@ -165,7 +166,10 @@ async fn lines_in(
                 anchor.require_tied(&client, &newest.header, edition).await?;
             }
         }
-        found.extend(whole.into_iter().map(|it| (it.header.clone(), lines(it, party, asset))));
+        let whole = (0..rounds.len()).filter(|at| left.contains(&rounds[*at].header.number));
+        found.extend(
+            whole.map(|at| (rounds[at].header.clone(), lines(&rounds[at..], party, asset))),
+        );
     }
     Ok(found)
 }

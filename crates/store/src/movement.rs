@@ -105,9 +105,16 @@ pub enum MovementKind {
     /// Out: all that the transfer took from the address. The lists are the whole transfer's, less
     /// a link's tip, which is no money.
     Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
-    /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
-    /// the head: the payers' `Spent` covers it. Those of a list share its number, and have a `place`.
-    Withdrawal { number: u64, place: Option<u8>, reference: Vec<u8>, from: Vec<Address> },
+    /// Shown to the payers and to the `address` that it names. It changes no balance in the head:
+    /// the payers' `Spent` covers it. Those of a list share its number, and have a `place`.
+    Withdrawal {
+        number: u64,
+        place: Option<u8>,
+        reference: Vec<u8>,
+        from: Vec<Address>,
+        /// Whom the main ledger pays, once [`crate::Payees`] has named that.
+        payee: Option<Address>,
+    },
     /// In: what the address had set aside as the entry `offer`. It is not new money.
     Returned { entry: EntryId, reference: Vec<u8>, offer: EntryId },
     /// An offer is made. Its maker and its taker each have this movement, and neither's balance
@@ -289,8 +296,13 @@ impl<'a> Walk<'a> {
                 let number = list.unwrap_or_else(|| self.take_withdrawal_number());
                 let (place, from) = (list.map(|_| index as u8), payers(body, debits, output));
                 if from.iter().chain([&output.address]).any(|it| party.includes(it)) {
-                    let kind =
-                        MovementKind::Withdrawal { number, place, reference: reference(), from };
+                    let kind = MovementKind::Withdrawal {
+                        number,
+                        place,
+                        reference: reference(),
+                        from,
+                        payee: None,
+                    };
                     add(items[0], output.entry(), kind);
                 }
             } else if let Some(offer) = &output.offer {

@@ -27,7 +27,7 @@ use headwater_format::{
 };
 use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, Lineage, fetch_rounds};
-use headwater_store::Movement;
+use headwater_store::{Movement, Payees};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -183,16 +183,17 @@ impl Verifier {
                 rounds = fetch_rounds(client, after, Some(count), true).await?;
             }
         }
-        let Some((last, earlier)) = rounds.split_last_mut() else {
+        Payees::drop_needless_certificates(&mut rounds);
+        let Some(last) = rounds.last() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
         };
-        // The last certificate vouches for all, and each costs a signature for every member.
-        earlier.iter_mut().for_each(|round| round.certificate = None);
         let mut chain = Chain::new(&*self.manifest_for(client, &last.header).await?, after);
         let checking = spawn_blocking(move || chain.extend(&rounds).map(|ids| (rounds, ids)));
         let (rounds, ids) = checking.await?.map_err(lie)?;
         rounds.iter().for_each(|round| self.note_certified(&round.header));
-        let rounds = rounds.into_iter().zip(ids).map(|(applied, ids)| Round { applied, ids });
+        let payees = Vec::from_iter((0..rounds.len()).map(|at| Payees::of_first(&rounds[at..])));
+        let rounds = rounds.into_iter().zip(ids).zip(payees);
+        let rounds = rounds.map(|((applied, ids), payees)| Round { applied, ids, payees });
         let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
         self.recent.keep(&rounds);
         if (rounds.len() as u64) < count {

@@ -88,18 +88,21 @@ async fn a_settled_archive_gives_the_period_of_its_settlement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a node's last balance lacks returned offers")]
 async fn after_the_settlement_a_nodes_balance_is_that_of_the_statement() {
     let market = Market::new().await;
     market.reserve();
     market.settle().await;
     assert_eq!(market.written_json("--from 0")["closing"]["balance"], DEPOSIT.to_string());
-    let [_, euros, _] = market.balances(0).await;
-    assert_eq!(euros, DEPOSIT, "known issue: a node's last balance lacks returned offers");
+    for (at, amount, returned) in [(0, DEPOSIT - 500, 500), (1, DEPOSIT, 0)] {
+        let address = market.net.head_address(member(at));
+        let balance =
+            run(&market.folder, &format!("balance {address} --asset EUR {}", market.node));
+        assert_eq!(balance["amount"], amount.to_string());
+        assert_eq!(balance["returned"], returned.to_string());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a withdrawal's line names an address that was not paid")]
 async fn a_withdrawals_line_names_the_address_that_the_ledger_pays() {
     let market = Market::new().await;
     let owner = market.net.address(member(0));
@@ -110,22 +113,41 @@ async fn a_withdrawals_line_names_the_address_that_the_ledger_pays() {
     let ledger = market.net.plan().ledger_url();
     let paid = format!("balance {owner} --on-ledger --asset EUR --ledger {ledger}");
     assert_eq!(run(&market.folder, &paid)["amount"], "40");
-    let statement = market.written_json("--from 0");
-    let line = statement["movements"].as_array().unwrap().last().unwrap();
-    assert_eq!(line["kind"], "withdrawal");
-    let is_right = line["counterparties"] == json!([owner]);
-    assert!(is_right, "known issue: a withdrawal's line names an address that was not paid");
+    for options in ["--from 0", "--from 0 --own-member"] {
+        let statement = market.written_json(options);
+        let line = statement["movements"].as_array().unwrap().last().unwrap();
+        assert_eq!(line["kind"], "withdrawal");
+        assert_eq!(line["counterparties"], json!([owner]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an edited line verifies")]
-async fn a_statement_with_an_edited_time_reference_and_kind_does_not_verify() {
+async fn a_statement_with_an_edited_time_reference_or_kind_does_not_verify() {
     let market = Market::new().await;
-    let mut statement = market.written_json("--from 0");
-    let edits = [("time", "2020-01-01T00:00:00.000Z"), ("reference", "bill"), ("kind", "received")];
-    edits.into_iter().for_each(|(field, to)| statement["movements"][0][field] = to.into());
-    std::fs::write(market.folder.join("edited.json"), statement.to_string()).unwrap();
-    let verdict =
-        try_run(&market.folder, "statement --verify edited.json --manifest manifest.json");
-    assert!(verdict.is_err(), "known issue: an edited line verifies");
+    let (first, payee) =
+        (market.written_json("")["closing"]["snapshot"].take(), market.net.address(member(1)));
+    for id in ["a", "b"] {
+        market.pay(&format!("pay {payee} 1.00 --asset EUR --reference bill --id {id}")).unwrap();
+    }
+    market.settle().await;
+    let statement = market.written_json(&format!("--from {first}"));
+    let verdict = |statement: &Value| {
+        std::fs::write(market.folder.join("edited.json"), statement.to_string()).unwrap();
+        try_run(&market.folder, "statement --verify edited.json --manifest manifest.json")
+    };
+    verdict(&statement).unwrap();
+    for (field, to, why) in [
+        ("/movements/0/time", "2020-01-01T00:00:00.000Z", "time does not fit"),
+        ("/movements/0/time", "2200-01-01T00:00:00.000Z", "time does not fit"),
+        ("/movements/0/reference", "rent", "is not its `reference_hex`"),
+        ("/movements/0/kind", "received", "kind does not fit"),
+        ("/movements/0/kind", "others_paid", "kind does not fit"),
+        ("/movements/0/address", &payee.to_string(), "address is not the statement's"),
+        ("/paid_out/amount", "-1", "payout does not fit"),
+    ] {
+        let mut edited = statement.clone();
+        *edited.pointer_mut(field).unwrap() = to.into();
+        let error = verdict(&edited).expect_err(field);
+        assert!(error.contains(why), "{error}");
+    }
 }

@@ -1,5 +1,6 @@
 //! `headwater wallet`, against real members.
 
+mod agreement;
 pub mod api;
 mod batches;
 mod customers;

@@ -18,7 +18,7 @@ use crate::support::*;
 
 const EUR: Asset = Asset(1);
 
-fn in_head(head: usize) -> MemberId {
+pub(super) fn in_head(head: usize) -> MemberId {
     MemberId { head, member: 0 }
 }
 

@@ -40,6 +40,8 @@ class Balance(Unit):
     snapshot: int
     amount: Amount
     entries: int
+    returned: Amount | None = None
+    """After the settlement: its open offers, which were paid out with `amount`."""
 
 
 class SavedBalance(Unit):

@@ -7,11 +7,11 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, MAX_NAMED_SUBS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance,
+    HorizonQuery, MAX_LIMIT, MAX_NAMED_SUBS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance,
     OwnerBalanceQuery, PageQuery, SubEntries, SubEntriesQuery, Unspent,
 };
-use headwater_format::PublicKey;
 use headwater_format::limits::MAX_NAMED_OFFERS;
+use headwater_format::{Address, Asset, PublicKey};
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_http::Seal;
 use headwater_store::Party;
@@ -62,20 +62,48 @@ async fn balance(
     InAsset(unit, query): InAsset<BalanceQuery>,
 ) -> Result<Response> {
     let is_whole = query.sub_accounts && !address.is_sub_account();
+    let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
     if query.last_saved || query.kept_from.is_some() {
-        let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
         return Ok(Json(app.saved_balance(party, unit, query.kept_from).await?).into_response());
     }
     let request = match is_whole {
         true => Request::AccountBalance { account: address, asset: unit.asset },
         false => Request::Balance { address, asset: unit.asset },
     };
-    app.read(request, |snapshot, value| {
+    let read = app.read(request, |snapshot, value| {
         let ReadValue::Balance { amount, entries } = value else { return None };
-        let balance = Balance { snapshot, address, amount, unit: unit.unless_coin(), entries };
-        Some(Json(balance).into_response())
-    })
-    .await
+        Some((snapshot, amount, entries))
+    });
+    let ((snapshot, amount, entries), mut returned) = (read.await?, None);
+    if is_settled_on(&app, snapshot).await? {
+        returned = Some(offered_by(&app, address, party, unit.asset).await?);
+    }
+    let unit = unit.unless_coin();
+    Ok(Json(Balance { snapshot, address, amount, unit, entries, returned }).into_response())
+}
+
+/// The sum of the open offers that the party, which is at `address`, has made.
+async fn offered_by(app: &App, address: Address, party: Party, asset: Asset) -> Result<u64> {
+    let (mut sum, mut after, sub_accounts) = (0, None, party == Party::Account(address));
+    loop {
+        let request = Request::Offers { address, after, limit: MAX_LIMIT, sub_accounts };
+        let read = app.read(request, |_, value| {
+            let ReadValue::Offers { offers, next } = value else { return None };
+            let own = offers.iter().map(|it| it.entry);
+            let own = own.filter(|it| it.asset == asset && party.includes(&it.address));
+            Some((own.map(|it| it.amount).sum::<u64>(), next))
+        });
+        let (part, next) = read.await?;
+        (sum, after) = (sum + part, next);
+        if after.is_none() {
+            return Ok(sum);
+        }
+    }
+}
+
+/// A group's leader answers reads, and may know of a settlement that this node does not.
+async fn is_settled_on(app: &App, snapshot: u64) -> Result<bool> {
+    horizon_of(app, 0).await.map(|it| it.is_settled && it.snapshot == snapshot)
 }
 
 async fn entries(
@@ -165,9 +193,7 @@ async fn read_offers(
         Some(OpenOffers { snapshot, offers, returned, returned_ms: None, next })
     });
     let mut page = read.await?;
-    // A group's leader has answered, and may know of a settlement that this node does not.
-    let is_last = |it: Horizon| it.is_settled && it.snapshot == page.snapshot;
-    if !page.offers.is_empty() && is_last(horizon_of(app, 0).await?) {
+    if !page.offers.is_empty() && is_settled_on(app, page.snapshot).await? {
         page.returned = std::mem::take(&mut page.offers);
         let asked = timeout(LEDGER_PATIENCE, app.backend.ledger.settled_ms(app.head)).await;
         page.returned_ms = asked.ok().and_then(|it| it.ok()?);

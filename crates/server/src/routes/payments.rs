@@ -202,7 +202,7 @@ fn payment(
             PaymentKind::Received { entry, reference, from }
         }
         MovementKind::Spent { inputs, outputs } => PaymentKind::Spent { inputs, outputs },
-        MovementKind::Withdrawal { number, place, reference, from } => {
+        MovementKind::Withdrawal { number, place, reference, from, .. } => {
             PaymentKind::Withdrawal { number, place, reference, from }
         }
         MovementKind::Returned { entry, reference, offer } => {

@@ -192,7 +192,7 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
                 ("offered", it.amount, vec![offer.taker], &reference[..])
             }
             MovementKind::Withdrawal { reference, .. } if is_list => {
-                ("withdrawn", it.amount, vec![it.address], &reference[..])
+                ("withdrawn", it.amount, it.payees(), &reference[..])
             }
             MovementKind::Spent { outputs, .. } if it.amount > kept && !is_list => {
                 let away =
@@ -200,7 +200,9 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
                 let kind =
                     if away.clone().all(|to| to.to_main_ledger) { "withdrawn" } else { "paid" };
                 let reference = &away.clone().next()?.reference[..];
-                (kind, it.amount - kept, away.map(|to| to.address).collect(), reference)
+                let in_head = away.filter(|to| !to.to_main_ledger).map(|to| to.address);
+                let payees = in_head.chain(movements.iter().flat_map(Movement::payees));
+                (kind, it.amount - kept, payees.collect(), reference)
             }
             _ => return None,
         };

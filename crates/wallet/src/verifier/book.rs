@@ -117,7 +117,7 @@ impl Verifier {
         transfers: &BTreeSet<(u64, TransferId)>,
     ) -> Result<Vec<((TransferId, usize), IdHash)>> {
         let mut paid = Vec::new();
-        let collect = |Round { applied, ids }: &Round| {
+        let collect = |Round { applied, ids, .. }: &Round| {
             for (id, it) in ids.iter().zip(&applied.transfers) {
                 if transfers.contains(&(applied.header.number, *id))
                     && let Some(link) = it.transfer.body.link()

@@ -156,7 +156,7 @@ impl Verifier {
         let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
         let add = |feed: &mut Feed, rounds: Vec<Arc<Round>>| {
             rounds.iter().all(|round| {
-                feed.movements.extend(lens.movements(&round.applied, party));
+                feed.movements.extend(round.movements(lens, party));
                 feed.through += 1;
                 feed.movements.len() < most
             })
@@ -164,7 +164,7 @@ impl Verifier {
         let is_busy = |through: u64| {
             let near = (through.saturating_sub(NEAR_ROUNDS)..=through).rev();
             let mut rounds = near.flat_map(|it| self.recent.run(it..=it));
-            rounds.any(|it| lens.movements(&it.applied, party).next().is_some())
+            rounds.any(|it| it.movements(lens, party).next().is_some())
         };
         while let rounds = self.recent.run(feed.through + 1..=last)
             && !rounds.is_empty()
@@ -207,7 +207,7 @@ impl Verifier {
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
         let named = named.into_iter().filter(|it| (next..=last).contains(it));
-        let pick = move |it: &Round| lens.movements(&it.applied, party).collect();
+        let pick = move |it: &Round| it.movements(lens, party).collect();
         let (more, cut_at) = self.sift(client, stretches(named.collect()), pick).await?;
         found.extend(more);
         let whole = said.min(last).max(next - 1);

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, Weak};
 
 use headwater_format::{AppliedRound, TransferId};
+use headwater_store::{Lens, Movement, Party, Payees};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 /// Some 30 MB, and over a second of a wallet at its fastest.
@@ -16,9 +17,14 @@ const MOST_AT_ONCE: usize = 256;
 pub struct Round {
     pub applied: AppliedRound,
     pub ids: Vec<TransferId>,
+    pub payees: Payees,
 }
 
 impl Round {
+    pub fn movements(&self, lens: Lens, party: Party) -> impl Iterator<Item = Movement> {
+        lens.movements(&self.applied, party).map(|it| self.payees.name(it))
+    }
+
     fn size(&self) -> usize {
         let bodies = self.applied.transfers.iter().map(|it| &it.transfer.body);
         4 + bodies.map(|body| 2 + body.inputs.len() + body.outputs.len()).sum::<usize>()

@@ -89,7 +89,7 @@ impl Scans {
             let touched: HashSet<_> =
                 named_in(round).map(|it| it.account()).filter(|it| watched.contains(it)).collect();
             for address in touched {
-                let own = Lens::ALL.movements(&round.applied, Party::Account(address));
+                let own = round.movements(Lens::ALL, Party::Account(address));
                 found.entry(address).or_default().extend(own);
             }
         }
