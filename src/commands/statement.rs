@@ -120,7 +120,7 @@ async fn source(args: &Args) -> Result<Source> {
             given.transpose()?.is_none_or(|it| it.includes(its) || its.includes(&it)),
             "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
         );
-        return Ok(Source::Archive(archive));
+        return Ok(Source::Archive(archive, args.ledger.client_if_given()?));
     }
     let client = args.node.client()?;
     let manifest = match &args.manifest {

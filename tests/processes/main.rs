@@ -41,6 +41,7 @@ mod room;
 mod saved_balances;
 mod staging;
 mod statements;
+mod stored_files;
 mod support;
 mod upgrade;
 mod upkeep;

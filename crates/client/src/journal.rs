@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, replace};
-use headwater_format::{Body, EntryId, SecretKey, Transfer, TransferId, hash_of};
+use headwater_files::{Found, Readers, create_folder, pretty_json, read_json, remove, replace};
+use headwater_format::{Body, EntryId, Hash, SecretKey, Transfer, TransferId, hash_of};
 use serde::{Deserialize, Serialize};
 
 const NAMED_FOLDER: &str = "named";
@@ -225,13 +225,21 @@ impl Drop for Journal {
 
 fn records_in(folder: &Path) -> Result<Vec<(PathBuf, Record)>> {
     let mut records = Vec::new();
-    for entry in folder.exists().then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten() {
+    for entry in
+        folder.try_exists()?.then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten()
+    {
         let path = entry?.path();
-        // Another run may finish with its file meanwhile.
-        if path.extension().is_some_and(|it| it == "json")
-            && let Ok(record) = read_json(&path)
-        {
-            records.push((path, record));
+        let name = path.file_name().and_then(|it| it.to_str()?.strip_suffix(".json"));
+        if name.is_none_or(|it| it.parse::<Hash>().is_err()) {
+            continue;
+        }
+        match Found::of(read_json(&path))? {
+            Found::Is(record) => records.push((path, record)),
+            // Another run has finished with it.
+            Found::Missing => {}
+            Found::Damaged(why) => {
+                return Err(why.context("a payment's record is damaged: restore it, or delete it once a statement shows how that payment ended"));
+            }
         }
     }
     Ok(records)

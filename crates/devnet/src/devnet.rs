@@ -91,6 +91,10 @@ impl Devnet {
         self.members.values().try_for_each(Process::start)
     }
 
+    pub fn towers(&self) -> &[Process] {
+        &self.towers
+    }
+
     pub fn start_towers(&self) -> Result<()> {
         self.towers.iter().try_for_each(Process::start)
     }

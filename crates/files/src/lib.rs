@@ -17,7 +17,7 @@ pub use folders::{create_folder, remove};
 pub use found::Found;
 pub use keys::*;
 pub use payout::*;
-pub use settlement::{SETTLEMENT_FILE, Settlement};
+pub use settlement::{SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement};
 pub use text::*;
 
 /// Changes when the machine restarts, and so when unsynced writes may have been lost.

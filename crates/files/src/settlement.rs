@@ -4,6 +4,8 @@ use headwater_format::Certificate;
 use serde::{Deserialize, Serialize};
 
 pub const SETTLEMENT_FILE: &str = "settlement.json";
+/// Beside it: the time of the block that settled the head.
+pub const SETTLED_MS_FILE: &str = "settled-ms.json";
 
 /// What the head has finally settled on. Later snapshots were undone.
 #[derive(Serialize, Deserialize)]

@@ -171,6 +171,6 @@ fn load(options: &ServerOptions) -> anyhow::Result<(Service, Token)> {
     let path = options.journal();
     let service =
         Service::open(options).with_context(|| format!("cannot use {}", path.display()))?;
-    let token = if token_file.exists() { Token::read } else { Token::create }(token_file)?;
+    let token = if token_file.try_exists()? { Token::read } else { Token::create }(token_file)?;
     Ok((service, token))
 }

@@ -78,7 +78,7 @@ pub fn check_with_data(path: &Path) -> Result<()> {
     let Setup { config, manifest, .. } = check(path)?;
     config.check_certificates()?;
     let kit = config.data.join(headwater_files::KIT_FILE);
-    kit.exists().then(|| headwater_files::ExitKit::read(&kit)).transpose()?;
+    kit.try_exists()?.then(|| headwater_files::ExitKit::read(&kit)).transpose()?;
     storage::check(&config, manifest.head_id())
 }
 
@@ -170,9 +170,15 @@ async fn start(
     });
     let (kit_file, stored) = crate::opening::explain_wait(&server, opening).await??;
     let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
-    bucket
-        .map(|bucket| use_bucket(&stored.db, bucket, volume_key, membership.manifest.subscribe()))
-        .transpose()?;
+    if let Some(bucket) = bucket {
+        use_bucket(
+            &stored.db,
+            bucket,
+            volume_key,
+            membership.manifest.subscribe(),
+            ledger.clone(),
+        )?;
+    }
     fill_from_aside(&stored.db, membership.manifest.subscribe())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
     let had_errors = config.group.is_none() && (kit_file.is_unread() || stored.summary.is_damaged);

@@ -5,14 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_files::{
-    Found, Readers, SETTLEMENT_FILE, Settlement, pretty_json, read_json, read_manifest, replace,
-    write_new,
+    Found, Readers, SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json, read_json,
+    read_manifest, replace, write_new,
 };
 use headwater_format::{Ancestor, AppliedRound, Certificate, Header, Manifest, Round, decode};
 use headwater_store::{PartName, decode_part, encode_part};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest.json";
-const SETTLED_MS_FILE: &str = "settled-ms.json";
 /// Releases up to 0.4 wrote whole rounds into files named `FIRST-LAST.rounds`.
 const OLD_SUFFIX: &str = ".rounds";
 /// Then come the BLAKE3 hash of the rest, and the rounds.
@@ -46,7 +45,7 @@ impl Archive {
         let (settled, mut found) = (read_settlement(folder, &manifest)?, Vec::new());
         for name in names_in(folder)? {
             // An object store has its later parts in numbered subfolders.
-            if name.parse::<u64>().is_ok() && folder.join(&name).is_dir() {
+            if name.parse::<u64>().is_ok() && folder.join(&name).metadata()?.is_dir() {
                 let nested = |file: String| Some((rounds_of(&file)?, format!("{name}/{file}")));
                 found.extend(names_in(&folder.join(&name))?.into_iter().filter_map(nested));
             }

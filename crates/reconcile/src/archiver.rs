@@ -67,7 +67,7 @@ impl Archiver {
             Err(TryLockError::WouldBlock) => bail!("another process is saving to {name}"),
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
         }
-        if !folder.join(MANIFEST_FILE).exists() {
+        if !folder.join(MANIFEST_FILE).try_exists()? {
             write_manifest(
                 &folder.join(MANIFEST_FILE),
                 &trusted.unwrap_or_else(|| shown.on_its_word()),

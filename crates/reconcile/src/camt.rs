@@ -10,7 +10,7 @@ use headwater_store::Party;
 use jiff::Timestamp;
 use quick_xml::escape::escape;
 
-use crate::ending::{Ending, PaidOut};
+use crate::ending::{Ending, PaidOut, undated_settlement};
 use crate::lines::Line;
 use crate::render::{name_of, time_of};
 
@@ -64,7 +64,10 @@ impl<W: Write> Camt<W> {
         // Counted for each address, so the name does not depend on which others the statement has.
         let count = self.last.1.entry(address).and_modify(|count| *count += 1).or_insert(0);
         let own = short_id(&format!("{id} {address} {} {count}", self.unit.code));
-        let (kind, time) = (line.kind, time_of(header).unwrap_or_default());
+        let (kind, time) = (
+            line.kind,
+            time_of(header).ok_or_else(|| anyhow::anyhow!(undated_settlement(header)))?,
+        );
         self.opening.1.get_or_insert(time);
         let (family, side) =
             if line.amount < 0 { ("ICDT", "CdtrAcct") } else { ("RCDT", "DbtrAcct") };

@@ -5,6 +5,17 @@ use jiff::Timestamp;
 
 use crate::holder::Holder;
 
+/// Stands for a settlement's time that nobody can tell. It is past every date, so it is shown as none.
+pub const UNKNOWN_MS: u64 = u64::MAX - 1;
+
+pub fn undated_settlement(last: &Header) -> String {
+    format!(
+        "nothing at hand says when the head was paid out: set --ledger or HEADWATER_LEDGER_URL, or \
+         end before the payout with --to {}",
+        last.number
+    )
+}
+
 /// When the main ledger paid the head's balances out.
 #[derive(Clone, Copy)]
 pub enum PaidOut<'a> {

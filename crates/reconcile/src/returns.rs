@@ -11,6 +11,7 @@ use headwater_store::{Lens, Movement, MovementKind, Party};
 use crate::trust::{Settled, settlement};
 use crate::{Chain, Source, Trust};
 
+const FIRST_VERSION_WITH_OFFERS: u8 = 3;
 const NOT_SEEN: &str = "the member has yet to see the settlement: try again";
 
 pub struct Returns {
@@ -25,7 +26,7 @@ impl Source {
             Self::Member(client, trust) => {
                 Ok(settled(client, trust).await?.map(|it| it.header.number))
             }
-            Self::Archive(archive) => Ok(archive.settled_on()),
+            Self::Archive(archive, _) => Ok(archive.settled_on()),
         }
     }
 
@@ -33,9 +34,20 @@ impl Source {
     pub(crate) async fn returns(&self, party: Party) -> Result<Returns> {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
-            Self::Archive(archive) => {
-                let (offers, _) = self.never_ended(party, *self.snapshots().await?.end()).await?;
-                return Ok(Returns { offers, time_ms: archive.settled_ms()? });
+            Self::Archive(archive, ledger) => {
+                let (first, last) = self.snapshots().await?.into_inner();
+                ensure!(
+                    self.header(archive.manifest(), first).await?.0.version_number()
+                        < FIRST_VERSION_WITH_OFFERS,
+                    "the archive starts at snapshot {first}, so it cannot tell which earlier offers the \
+                     settlement gave back: ask a member, or end before the payout with --to {last}"
+                );
+                let time_ms = match (archive.settled_ms()?, ledger) {
+                    (None, Some(ledger)) => ledger.settled_ms(archive.manifest().head_id()).await?,
+                    (stored, _) => stored,
+                };
+                let (offers, _) = self.never_ended(party, last).await?;
+                return Ok(Returns { offers, time_ms: time_ms.filter(|it| *it > 0) });
             }
         };
         let Settled { header, time_ms } = settled(client, trust).await?.context(NOT_SEEN)?;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, ErrorCode, LedgerStatus, MAX_LIMIT, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
+use headwater_ledger_net::LedgerClient;
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, Trust, chain::Chain};
@@ -22,7 +23,8 @@ const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 pub enum Source {
     Member(Client, Trust),
-    Archive(Archive),
+    /// The ledger is asked only when the head settled, if the archive does not say.
+    Archive(Archive, Option<LedgerClient>),
 }
 
 /// The proof that every member signed a header.
@@ -37,7 +39,7 @@ impl Source {
     pub async fn manifest(&self) -> Result<Manifest> {
         match self {
             Self::Member(_, trust) => Ok(trust.manifest.clone()),
-            Self::Archive(archive) => Ok(archive.manifest().clone()),
+            Self::Archive(archive, _) => Ok(archive.manifest().clone()),
         }
     }
 
@@ -49,7 +51,7 @@ impl Source {
                 let status = client.status().await?.member;
                 (status.history_from, status.saved)
             }
-            Self::Archive(archive) => {
+            Self::Archive(archive, _) => {
                 archive.snapshots().context("the archive has no snapshots")?.into_inner()
             }
         };
@@ -100,7 +102,7 @@ impl Source {
                     let later = recent_certificate(client, manifest).await?;
                     (once_here(|| client.ancestors(later.number(), to)).await?, later)
                 }
-                Self::Archive(archive) => {
+                Self::Archive(archive, _) => {
                     let later = archive.last_certificate()?;
                     (archive.ancestors(later.number(), to)?, later)
                 }
@@ -118,7 +120,7 @@ impl Source {
     ) -> Result<Vec<AppliedRound>> {
         let rounds = match self {
             Self::Member(client, _) => fetch_rounds(client, after, wanted, true).await?,
-            Self::Archive(archive) => archive.rounds_after(after)?,
+            Self::Archive(archive, _) => archive.rounds_after(after)?,
         };
         ensure!(!rounds.is_empty(), "no certificate backs snapshot {} yet: try again", after + 1);
         Ok(rounds)

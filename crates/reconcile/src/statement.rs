@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::anchor::Anchor;
 use crate::edge::{Edge, member_of};
-use crate::ending::{Ending, PaidOut};
+use crate::ending::{Ending, PaidOut, UNKNOWN_MS, undated_settlement};
 use crate::holder::{Holder, Holding};
 use crate::lines::{Line, lines_at_end};
 use crate::period::{Cover, Stamp, Timeline};
@@ -249,14 +249,12 @@ impl Statement {
         let Some(period_ms) = &self.aftermath_ms else { return Ok((header, Vec::new())) };
         let Returns { mut offers, time_ms } = self.source.returns(party).await?;
         offers.retain(|it| it.asset == self.unit.asset && time_ms < Some(period_ms.end));
+        // With no time, only a period that runs from the last snapshot on for ever is sure to have it.
         ensure!(
-            offers.is_empty()
-                || time_ms.is_some()
-                || (period_ms.start <= header.time_ms && period_ms.end == u64::MAX),
-            "the main ledger does not say when the head settled, and gave open offers back: try \
-             again, or give snapshot numbers"
+            time_ms.is_some() || (period_ms.start <= header.time_ms && period_ms.end == u64::MAX),
+            undated_settlement(&header)
         );
-        header.time_ms = time_ms.unwrap_or(0).max(header.time_ms);
+        header.time_ms = time_ms.map_or(UNKNOWN_MS, |it| it.max(header.time_ms));
         Ok((header, offers.iter().flat_map(|it| lines_at_end(it, party)).collect()))
     }
 

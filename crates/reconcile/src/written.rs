@@ -85,7 +85,7 @@ impl Written {
         let is_payout = |it: &Line| {
             (&*it.kind, it.snapshot) == ("paid_out", closing.snapshot)
                 && party.includes(&it.address)
-                && it.time >= closing.time()
+                && (it.time.is_none() || it.time >= closing.time())
                 && it.added_to(closing.balances()) == Some((0, 0))
         };
         ensure!(self.paid_out.iter().all(is_payout), "its payout does not fit its closing balance");

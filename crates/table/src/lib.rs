@@ -77,7 +77,8 @@ impl Table {
     }
 
     fn database(folder: &Path) -> io::Result<Database> {
-        if let Ok(damage) = fs::read_to_string(folder.join(DAMAGE_FILE)) {
+        if folder.join(DAMAGE_FILE).try_exists()? {
+            let damage = fs::read_to_string(folder.join(DAMAGE_FILE))?;
             return Err(io::Error::new(ErrorKind::InvalidData, damage));
         }
         move_strays(folder).map_err(classified)?;
@@ -235,13 +236,13 @@ fn move_strays(folder: &Path) -> io::Result<()> {
 /// The store keeps a checksum of each table's manifest but never compares it, and panics on some
 /// damage there.
 fn check_manifests(keyspaces: &Path) -> io::Result<()> {
-    if !keyspaces.exists() {
+    if !keyspaces.try_exists()? {
         return Ok(());
     }
     for folder in fs::read_dir(keyspaces)? {
         let folder = folder?.path();
         let current = folder.join("current");
-        if !current.exists() {
+        if !current.try_exists()? {
             continue;
         }
         let pointer = fs::read(&current)?;

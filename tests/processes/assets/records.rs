@@ -151,3 +151,21 @@ async fn a_statement_with_an_edited_time_reference_or_kind_does_not_verify() {
         assert!(error.contains(why), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_whose_time_is_unknown_is_not_dated_by_the_last_snapshot() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
+    market.settle().await;
+    let paid_out = market.written_json("")["paid_out"].take();
+    run(folder, &format!("archive save books {node}"));
+    let statement =
+        format!("statement {} --asset EUR --archive books", net.head_address(member(0)));
+    for options in ["--to 2200-01-01 --out a.json", "--out a.xml"] {
+        assert_fails(folder, &format!("{statement} {options}"), "when the head was paid out");
+    }
+    run(folder, &format!("{statement} --out a.json"));
+    run(folder, "statement --verify a.json --manifest manifest.json");
+    let undated = &headwater_files::read_json::<Value>(&folder.join("a.json")).unwrap()["paid_out"];
+    assert_eq!([&undated["amount"], &undated["time"]], [&paid_out["amount"], &Value::Null]);
+    assert_eq!(market.written_json("--to 2200-01-01 --archive books")["paid_out"], paid_out);
+}

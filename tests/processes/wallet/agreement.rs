@@ -45,7 +45,12 @@ impl Firm {
     }
 
     /// Returns its balance, and its income.
-    async fn assert_records_agree(&self, head: usize, wallet: &WalletService, unit: &Unit) -> [i128; 2] {
+    async fn assert_records_agree(
+        &self,
+        head: usize,
+        wallet: &WalletService,
+        unit: &Unit,
+    ) -> [i128; 2] {
         let (account, code) = (self.account.named(self.head(head)), &unit.code);
         let [statement, camt] = ["json", "xml"].map(|format| {
             let file = format!("statement.{format}");
@@ -78,7 +83,8 @@ impl Firm {
 
         let own = wallets_lines(wallet, code).await;
         let signed = |it: &StatementLine| {
-            let is_out = matches!(it.kind, LineKind::Paid | LineKind::Withdrawn | LineKind::Offered);
+            let is_out =
+                matches!(it.kind, LineKind::Paid | LineKind::Withdrawn | LineKind::Offered);
             (it.transfer.to_string(), i128::from(it.amount) * if is_out { -1 } else { 1 })
         };
         assert_eq!(changes(own.iter().map(signed)), stated, "the wallet's statement");
@@ -93,8 +99,10 @@ impl Firm {
         );
 
         let items = wallets_feed(wallet).await;
-        let is_income = |it: &&Incoming| it.kind == IncomingKind::Received && it.unit == unit.unless_coin();
-        let credited = items.iter().filter(is_income).map(|it| (it.transfer.to_string(), it.amount.into()));
+        let is_income =
+            |it: &&Incoming| it.kind == IncomingKind::Received && it.unit == unit.unless_coin();
+        let credited =
+            items.iter().filter(is_income).map(|it| (it.transfer.to_string(), it.amount.into()));
         assert_eq!(changes(credited), income, "the wallet's feed");
 
         let mut proven = Vec::new();
@@ -103,11 +111,18 @@ impl Firm {
             std::fs::write(folder.join("receipt.json"), receipt.to_string()).unwrap();
             let mut shown = run(&folder, "receipt verify receipt.json --manifest manifest.json");
             let outputs: Vec<Output> = serde_json::from_value(shown["outputs"].take()).unwrap();
-            let paid = outputs.iter().filter(|it| (it.address, it.asset) == (self.account, unit.asset));
+            let paid =
+                outputs.iter().filter(|it| (it.address, it.asset) == (self.account, unit.asset));
             let id = line.transfer.to_string();
-            proven.push((income.get(&id).copied().unwrap_or(0), paid.map(|it| i128::from(it.amount)).sum()));
+            proven.push((
+                income.get(&id).copied().unwrap_or(0),
+                paid.map(|it| i128::from(it.amount)).sum(),
+            ));
         }
-        assert!(proven.iter().all(|(stated, shown): &(i128, i128)| stated == shown), "others' receipts: {proven:?}");
+        assert!(
+            proven.iter().all(|(stated, shown): &(i128, i128)| stated == shown),
+            "others' receipts: {proven:?}"
+        );
         [balance, income.values().sum()]
     }
 }
@@ -160,22 +175,30 @@ async fn all_records_of_random_orders_agree_also_after_a_move() {
         let reservation = Order { until: Some(1_000_000), ..order.clone() };
         let price = Some(Price { amount: dice.random_range(1..900), asset: price_asset });
         let swap = Order { price, ..reservation.clone() };
-        let on = |made: Result<Report, _>| Decision::new(format!("end-{step}"), made.unwrap().offer.unwrap());
+        let on = |made: Result<Report, _>| {
+            Decision::new(format!("end-{step}"), made.unwrap().offer.unwrap())
+        };
         let report = match step / 2 % 9 {
             0 => maker.pay(&order, by).await,
             1 => maker.withdraw(&order, by).await,
             2 => {
-                let bulk = |id| Order { id: format!("{id}-{step}"), bulk: Some(true), ..order.clone() };
+                let bulk =
+                    |id| Order { id: format!("{id}-{step}"), bulk: Some(true), ..order.clone() };
                 let (one, two) = (bulk("one"), bulk("two"));
-                let (first, second) = tokio::join!(maker.withdraw(&one, by), maker.withdraw(&two, by));
+                let (first, second) =
+                    tokio::join!(maker.withdraw(&one, by), maker.withdraw(&two, by));
                 first.and(second)
             }
             3 => taker.accept(&on(maker.offer(&swap, by).await), by).await,
             4 => taker.decline(&on(maker.offer(&swap, by).await), by).await,
-            5 => maker.retract(&on(maker.offer(&Order { until: None, ..swap }, by).await), by).await,
+            5 => {
+                maker.retract(&on(maker.offer(&Order { until: None, ..swap }, by).await), by).await
+            }
             6 => {
                 let whole = on(maker.reserve(&reservation, by).await);
-                taker.capture(&Decision { amount: Some(dice.random_range(1..=amount)), ..whole }, by).await
+                taker
+                    .capture(&Decision { amount: Some(dice.random_range(1..=amount)), ..whole }, by)
+                    .await
             }
             7 => taker.release(&on(maker.reserve(&reservation, by).await), by).await,
             _ => maker.reserve(&reservation, by).await,
@@ -187,8 +210,8 @@ async fn all_records_of_random_orders_agree_also_after_a_move() {
     for unit in units() {
         let [balance, income] = firm.assert_records_agree(0, wallet, &unit).await;
         assert!(income > FUNDS.into());
-        let own = open.iter().filter(|it| it.maker == firm.account && it.unit == unit.unless_coin());
-        owned.push(balance + own.map(|it| i128::from(it.amount)).sum::<i128>());
+        let own = open.iter().filter(|it| it.maker == firm.account && it.sum.unit == unit);
+        owned.push(balance + own.map(|it| i128::from(it.sum.amount)).sum::<i128>());
     }
 
     firm.close(0).await;

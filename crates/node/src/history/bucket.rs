@@ -4,7 +4,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, read_secret};
+use headwater_files::{Readers, create_folder, read_secret};
 use headwater_format::Manifest;
 use headwater_http::retry::Backoff;
 use headwater_store::{CHECKPOINTS_FOLDER, PartName, VolumeName};
@@ -261,12 +261,12 @@ impl Bucket {
     }
 
     /// Into each folder of this member that is an archive, as the node that fills it may be away.
-    pub async fn put_settlement(&self, bytes: Vec<u8>) -> Result<()> {
+    pub async fn put_in_archives(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         for folder in self.nodes_folders.iter().chain([&self.shared]) {
             if self.folders[0] == *folder
                 || self.read(folder.clone().join(MANIFEST_FILE), None, 0).await?.is_some()
             {
-                self.write_and_compare(folder.clone().join(SETTLEMENT_FILE), bytes.clone()).await?;
+                self.write_and_compare(folder.clone().join(name), bytes.clone()).await?;
             }
         }
         Ok(())

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, anyhow};
-use headwater_files::{Settlement, pretty_json};
+use anyhow::{Context, Result, anyhow};
+use headwater_files::{SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json};
 use headwater_store::{Database, PartName};
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
@@ -146,7 +146,11 @@ impl Offsite {
         let last = self.db.final_certificate().filter(|_| !self.findings.borrow().has_settlement);
         let Some(certificate) = last.map(Arc::unwrap_or_clone) else { return Ok(()) };
         self.require_own_store().await?;
-        self.bucket.put_settlement(pretty_json(&Settlement { certificate }).into()).await?;
+        let (head, text) = (certificate.header.head, pretty_json(&Settlement { certificate }));
+        self.bucket.put_in_archives(SETTLEMENT_FILE, text.into()).await?;
+        let unknown = "the main ledger does not say when the head settled";
+        let time_ms = self.ledger.settled_ms(head).await.context(unknown)?.context(unknown)?;
+        self.bucket.put_in_archives(SETTLED_MS_FILE, pretty_json(&time_ms).into()).await?;
         self.findings.borrow_mut().has_settlement = true;
         Ok(())
     }

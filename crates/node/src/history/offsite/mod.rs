@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use headwater_format::Manifest;
 use headwater_http::{on_hangup, retry::Backoff};
+use headwater_ledger_net::LedgerClient;
 use headwater_store::{Database, Download, Objects, PartName};
 use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::sleep;
@@ -29,6 +30,7 @@ struct Offsite {
     objects: Arc<dyn Objects>,
     errands: Semaphore,
     manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
+    ledger: LedgerClient,
     /// Held while the marker is looked for, or replaced.
     marking: Mutex<()>,
     findings: RefCell<audit::Findings>,
@@ -39,6 +41,7 @@ pub fn use_bucket(
     bucket: Bucket,
     volume_key: [u8; 32],
     manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
+    ledger: LedgerClient,
 ) -> io::Result<()> {
     if let Some(reload) = bucket.key_reloader() {
         let db = db.clone();
@@ -66,7 +69,8 @@ pub fn use_bucket(
     };
     volumes::keep_tending(blocking(true))?;
     let (objects, errands) = (Arc::new(blocking(false)), Semaphore::new(ERRANDS_AT_ONCE));
-    let offsite = Offsite { db: db.clone(), bucket, objects, errands, manifest, marking, findings };
+    let offsite =
+        Offsite { db: db.clone(), bucket, objects, errands, manifest, ledger, marking, findings };
     let notify = wanted.clone();
     db.use_object_store(move || notify.notify_one());
     let run = async move || {

@@ -1,0 +1,240 @@
+//! Each kind of file that a program keeps is made unreadable, short, and older than its neighbours.
+//! The program must then answer rightly or give an error, and must lose nothing that was sound.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use headwater_devnet::{Process, Spec, wait_for};
+use headwater_format::{Asset, Output};
+use headwater_tower::TowerClient;
+use regex::Regex;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::*;
+use crate::wallet::firm::{FUNDS, Firm};
+
+/// A program that still gives only errors by then has passed, so this only bounds the test's time.
+const LONG_ENOUGH: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    Unreadable,
+    Short,
+    Older,
+}
+
+/// A program's folder, and two copies of it.
+struct Folder {
+    live: PathBuf,
+    copies: tempfile::TempDir,
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+    paths.flat_map(|it| if it.is_dir() { files_under(&it) } else { vec![it] }).collect()
+}
+
+impl Folder {
+    /// Its program must have stopped.
+    fn with_older_copy(live: PathBuf) -> Self {
+        let copies = tempfile::tempdir().unwrap();
+        copy(&live, &copies.path().join("older"));
+        Self { live, copies }
+    }
+
+    /// The last of each kind. Names that differ only in their numbers are of one kind.
+    fn kinds(&self) -> Vec<PathBuf> {
+        let (number, mut all) = (Regex::new("[0-9a-f]*[0-9][0-9a-f]*").unwrap(), files_under(&self.live));
+        all.retain(|it| it.metadata().unwrap().len() > 0 && !it.ends_with("ledger.log"));
+        all.sort();
+        let names = all.iter().map(|it| it.strip_prefix(&self.live).unwrap());
+        let kinds = names.map(|it| (number.replace_all(it.to_str().unwrap(), "N"), it.to_owned()));
+        BTreeMap::from_iter(kinds).into_values().collect()
+    }
+
+    /// `ask` runs the program, and ends it again. Given `true`, it waits for an answer.
+    async fn spoil_each(&self, least_kinds: usize, ask: impl AsyncFn(bool) -> Result<Value>) {
+        let [sound, older] = ["sound", "older"].map(|it| self.copies.path().join(it));
+        copy(&self.live, &sound);
+        let (kinds, mut wrong) = (self.kinds(), Vec::new());
+        assert!(kinds.len() >= least_kinds, "{kinds:?}");
+        let right = ask(true).await.unwrap();
+        for name in &kinds {
+            let (file, bytes) = (self.live.join(name), fs::read(sound.join(name)).unwrap());
+            let earlier = fs::read(older.join(name)).ok().filter(|it| *it != bytes);
+            let faults = [Fault::Unreadable, Fault::Short].into_iter();
+            for fault in faults.chain(earlier.as_ref().map(|_| Fault::Older)) {
+                eprintln!("{} is {fault:?}", name.display());
+                fs::remove_dir_all(&self.live).unwrap();
+                copy(&sound, &self.live);
+                match fault {
+                    // Not even root can open a link to itself.
+                    Fault::Unreadable => fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink(&file, &file)),
+                    Fault::Short => {
+                        let used = bytes.iter().rposition(|it| *it != 0).unwrap_or(0);
+                        fs::write(&file, &bytes[..used / 2])
+                    }
+                    Fault::Older => fs::write(&file, earlier.as_ref().unwrap()),
+                }
+                .unwrap();
+                let mut answers = Vec::from_iter(ask(false).await.inspect_err(|it| eprintln!("  {it:#}")));
+                if fault == Fault::Unreadable {
+                    // The error passes. If the program has replaced the file, it must do without it.
+                    if file.is_symlink() {
+                        fs::remove_file(&file).unwrap();
+                        copy(&sound.join(name), &file);
+                    }
+                    answers.push(ask(true).await.unwrap());
+                }
+                let others = answers.iter().filter(|it| **it != right);
+                wrong.extend(others.map(|it| format!("{} is {fault:?}: {it}", name.display())));
+            }
+        }
+        assert!(wrong.is_empty(), "the right answer is {right}\n{}", wrong.join("\n"));
+    }
+}
+
+/// Starts it, takes its first answer, and kills it.
+async fn first_answer<F: Future<Output = Result<Value>>>(
+    process: &Process,
+    waits: bool,
+    question: impl Fn() -> F,
+) -> Result<Value> {
+    fs::write(process.log(), "")?;
+    process.start()?;
+    let patience = if waits { Duration::MAX } else { LONG_ENOUGH };
+    let answer = tokio::time::timeout(patience, wait_for(Some(process), question)).await;
+    process.kill();
+    let log = fs::read_to_string(process.log())?;
+    assert!(!log.contains("panicked"), "{log}");
+    answer?
+}
+
+#[tokio::test]
+async fn a_nodes_files() {
+    let net = Net::funded(spec(2)).await;
+    let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
+    let pay = async || {
+        let transfer = net.prepare(member(0), Output::new(7, net.address(member(1)))).await.unwrap();
+        net.save(member(0), &transfer).await.unwrap();
+        transfer.id()
+    };
+    let first = pay().await;
+    node.stop().await.unwrap();
+    let folder = Folder::with_older_copy(net.data_folder(member(0)));
+    node.start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    let ids = [first, pay().await];
+    node.stop().await.unwrap();
+    let question = || async {
+        let balance = client.balance(&net.address(member(0))).await?.amount;
+        let (first, last) = (client.lookup(ids[0]).await?, client.lookup(ids[1]).await?);
+        Ok(json!([balance, first, last]))
+    };
+    folder.spoil_each(4, async |waits| first_answer(node, waits, question).await).await;
+}
+
+#[tokio::test]
+async fn a_watchtowers_files() {
+    let net = Net::funded(Spec { towers: true, ..spec(2) }).await;
+    let (tower, data) = (&net.towers()[0], net.folder(member(0)).join("tower"));
+    tower.stop().await.unwrap();
+    let folder = Folder::with_older_copy(data);
+    tower.start().unwrap();
+    let saved = net.send(0, 1, 7).await;
+    let (url, token) = net.plan().member(member(0)).tower.as_ref().unwrap();
+    let client = TowerClient::new(url, token, None).unwrap();
+    // What it has lost, its node must send again.
+    let question = || async {
+        let best = client.best().await?.filter(|it| it.number() >= saved);
+        Ok(json!(best.ok_or(anyhow!("it lacks the newest certificate"))?.header.member_totals))
+    };
+    wait_for(Some(tower), question).await.unwrap();
+    tower.stop().await.unwrap();
+    folder.spoil_each(2, async |waits| first_answer(tower, waits, question).await).await;
+}
+
+#[tokio::test]
+async fn the_ledgers_files() {
+    let net = Net::funded(spec(2)).await;
+    let (ledger, client) = (net.ledger().unwrap(), net.ledger_client());
+    ledger.stop().await.unwrap();
+    let folder = Folder::with_older_copy(net.root().join("ledger"));
+    net.start_ledger().await.unwrap();
+    net.deposit(&[(member(0), 70)]).await.unwrap();
+    net.members().for_each(|(_, node)| node.kill());
+    let last = client.info().await.unwrap().final_height;
+    ledger.stop().await.unwrap();
+    let question = || async {
+        let head = client.head(net.plan().manifests[0].head_id()).await?;
+        let entries = client.all_entries(&net.address(member(0)), Asset::COIN).await?;
+        let (mut included, mut next) = (Vec::new(), 1);
+        while next <= last {
+            let blocks = client.blocks(next).await?;
+            ensure!(!blocks.is_empty(), "it has no block {next}");
+            next += blocks.len() as u64;
+            for transfer in blocks.iter().filter(|it| it.height <= last).flat_map(|it| &it.transfers) {
+                included.push(client.included(transfer.id()).await?.map(|it| it.id()));
+            }
+        }
+        Ok(json!([head.map(|it| it.certificate.header.hash()), entries, included]))
+    };
+    folder.spoil_each(4, async |waits| first_answer(ledger, waits, question).await).await;
+}
+
+#[tokio::test]
+async fn a_wallets_files() {
+    let firm = Firm::start(FUNDS).await;
+    firm.pay("first", 5).await;
+    let mut folder = None;
+    firm.process.stop().await.unwrap();
+    firm.crash_and(|home| folder = Some(Folder::with_older_copy(home.join("journal")))).await;
+    firm.pay("second", 5).await;
+    firm.cancel("third").await;
+    firm.process.stop().await.unwrap();
+    let http = headwater_http::client_builder("http://127.0.0.1", None).unwrap().build().unwrap();
+    let question = || async {
+        let log = fs::read_to_string(firm.process.log())?;
+        let started = log.lines().find(|it| it.contains("\"accounts\":"));
+        let started: Value = serde_json::from_str(started.unwrap_or_default())?;
+        let call = async |method, path, body| -> Result<Value> {
+            let request = http.request(method, format!("{}{path}", text(&started["url"])));
+            let reply = request.bearer_auth(&firm.token).json(&body).send().await?;
+            Ok(reply.error_for_status()?.json().await?)
+        };
+        let mut answers = Vec::new();
+        for id in ["first", "second", "third"] {
+            let report = call(Method::POST, "/v1/payments", firm.order(id, 5)).await?;
+            ensure!(report["final"] == true, "{report}");
+            answers.push(json!([report["status"], report["transfer"]]));
+        }
+        Ok(json!([answers, firm.net.balance(member(1)).await?]))
+    };
+    let ask = async |waits| first_answer(&firm.process, waits, question).await;
+    folder.unwrap().spoil_each(4, ask).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_commands_files() {
+    let net = Net::funded(spec(2)).await;
+    let (home, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let pay = |id| {
+        let options = format!("--key funds.key --journal journal --url {url} --token-file token");
+        let paid = try_run(&home, &format!("pay {} 5 --id {id} {options}", net.head_address(member(1))));
+        paid.map(|mut it| it["id"].take()).map_err(|error| anyhow!(error))
+    };
+    pay("first").unwrap();
+    let folder = Folder::with_older_copy(home.join("journal"));
+    pay("second").unwrap();
+    let ask = async |_| Ok(json!([pay("first")?, pay("second")?, net.balance(member(1)).await?]));
+    folder.spoil_each(2, ask).await;
+}
