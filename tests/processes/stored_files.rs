@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use headwater_devnet::{Process, Spec, wait_for};
-use headwater_format::{Asset, Output};
+use headwater_format::{Asset, Entry, Output};
 use headwater_tower::TowerClient;
 use regex::Regex;
 use reqwest::Method;
@@ -53,7 +53,8 @@ impl Folder {
 
     /// The last of each kind. Names that differ only in their numbers are of one kind.
     fn kinds(&self) -> Vec<PathBuf> {
-        let (number, mut all) = (Regex::new("[0-9a-f]*[0-9][0-9a-f]*").unwrap(), files_under(&self.live));
+        let (number, mut all) =
+            (Regex::new("[0-9a-f]*[0-9][0-9a-f]*").unwrap(), files_under(&self.live));
         all.retain(|it| it.metadata().unwrap().len() > 0 && !it.ends_with("ledger.log"));
         all.sort();
         let names = all.iter().map(|it| it.strip_prefix(&self.live).unwrap());
@@ -78,7 +79,8 @@ impl Folder {
                 copy(&sound, &self.live);
                 match fault {
                     // Not even root can open a link to itself.
-                    Fault::Unreadable => fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink(&file, &file)),
+                    Fault::Unreadable => fs::remove_file(&file)
+                        .and_then(|()| std::os::unix::fs::symlink(&file, &file)),
                     Fault::Short => {
                         let used = bytes.iter().rposition(|it| *it != 0).unwrap_or(0);
                         fs::write(&file, &bytes[..used / 2])
@@ -86,7 +88,8 @@ impl Folder {
                     Fault::Older => fs::write(&file, earlier.as_ref().unwrap()),
                 }
                 .unwrap();
-                let mut answers = Vec::from_iter(ask(false).await.inspect_err(|it| eprintln!("  {it:#}")));
+                let mut answers =
+                    Vec::from_iter(ask(false).await.inspect_err(|it| eprintln!("  {it:#}")));
                 if fault == Fault::Unreadable {
                     // The error passes. If the program has replaced the file, it must do without it.
                     if file.is_symlink() {
@@ -124,7 +127,8 @@ async fn a_nodes_files() {
     let net = Net::funded(spec(2)).await;
     let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
     let pay = async || {
-        let transfer = net.prepare(member(0), Output::new(7, net.address(member(1)))).await.unwrap();
+        let transfer =
+            net.prepare(member(0), Output::new(7, net.address(member(1)))).await.unwrap();
         net.save(member(0), &transfer).await.unwrap();
         transfer.id()
     };
@@ -138,7 +142,7 @@ async fn a_nodes_files() {
     let question = || async {
         let balance = client.balance(&net.address(member(0))).await?.amount;
         let (first, last) = (client.lookup(ids[0]).await?, client.lookup(ids[1]).await?);
-        Ok(json!([balance, first, last]))
+        Ok(json!(format!("{balance} {first:?} {last:?}")))
     };
     folder.spoil_each(4, async |waits| first_answer(node, waits, question).await).await;
 }
@@ -167,11 +171,23 @@ async fn a_watchtowers_files() {
 async fn the_ledgers_files() {
     let net = Net::funded(spec(2)).await;
     let (ledger, client) = (net.ledger().unwrap(), net.ledger_client());
+    let snapshot = net.root().join("ledger/headwater-cache/snapshot");
+    // It writes its cache only once its journal has grown by some megabytes.
+    let write_cache = async || {
+        let (before, dust) = (fs::read(&snapshot).ok(), Entry::new(1, net.address(member(1))));
+        net.ledger_admin().unwrap().faucet(&vec![dust; 120_000]).await.unwrap();
+        let is_written = || async {
+ ensure!(Some(fs::read(&snapshot)?) != before, "it has not written its cache");
+ Ok(()) };
+        wait_for(Some(ledger), is_written).await.unwrap();
+    };
+    write_cache().await;
     ledger.stop().await.unwrap();
     let folder = Folder::with_older_copy(net.root().join("ledger"));
     net.start_ledger().await.unwrap();
     net.deposit(&[(member(0), 70)]).await.unwrap();
     net.members().for_each(|(_, node)| node.kill());
+    write_cache().await;
     let last = client.info().await.unwrap().final_height;
     ledger.stop().await.unwrap();
     let question = || async {
@@ -182,8 +198,10 @@ async fn the_ledgers_files() {
             let blocks = client.blocks(next).await?;
             ensure!(!blocks.is_empty(), "it has no block {next}");
             next += blocks.len() as u64;
-            for transfer in blocks.iter().filter(|it| it.height <= last).flat_map(|it| &it.transfers) {
-                included.push(client.included(transfer.id()).await?.map(|it| it.id()));
+            for transfer in
+                blocks.iter().filter(|it| it.height <= last).flat_map(|it| &it.transactions)
+            {
+                included.push(client.included(transfer.id).await?.map(|it| it.id()));
             }
         }
         Ok(json!([head.map(|it| it.certificate.header.hash()), entries, included]))
@@ -229,7 +247,8 @@ async fn the_commands_files() {
     let (home, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
     let pay = |id| {
         let options = format!("--key funds.key --journal journal --url {url} --token-file token");
-        let paid = try_run(&home, &format!("pay {} 5 --id {id} {options}", net.head_address(member(1))));
+        let paid =
+            try_run(&home, &format!("pay {} 5 --id {id} {options}", net.head_address(member(1))));
         paid.map(|mut it| it["id"].take()).map_err(|error| anyhow!(error))
     };
     pay("first").unwrap();

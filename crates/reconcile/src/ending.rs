@@ -4,6 +4,7 @@ use headwater_format::{Header, TransferId, hash_of};
 use jiff::Timestamp;
 
 use crate::holder::Holder;
+use crate::lines::Line;
 
 /// Stands for a settlement's time that nobody can tell. It is past every date, so it is shown as none.
 pub const UNKNOWN_MS: u64 = u64::MAX - 1;
@@ -31,11 +32,15 @@ pub struct Ending<'a> {
     /// Those ends of the period that were given as times.
     pub times: [Option<Timestamp>; 2],
     pub paid_out: PaidOut<'a>,
+    /// The settlement pays only members. Any other owner waits for its page.
+    pub is_of_member: bool,
 }
 
 impl Ending<'_> {
     /// No transfer of the head makes the payout, so it has a name of its own.
-    pub fn payout_id(&self, header: &Header) -> TransferId {
-        TransferId(hash_of("payout", &(header.head, self.holder.party())).0)
+    pub fn payout(&self, header: &Header, balance: i128) -> Line {
+        let (party, kind) = (self.holder.party(), if self.is_of_member { "paid_out" } else { "claimable" });
+        let id = TransferId(hash_of("payout", &(header.head, party)).0);
+        Line { kind, ..Line::of_payout(id, party, balance) }
     }
 }

@@ -21,7 +21,7 @@ pub struct Line {
 }
 
 impl Line {
-    /// The main ledger has paid the party's `balance` to its owner.
+    /// The settlement has paid the party's `balance` to its owner.
     pub fn of_payout(id: TransferId, party: Party, balance: i128) -> Self {
         let address = match party {
             Party::Address(address) | Party::Account(address) => address,

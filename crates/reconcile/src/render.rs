@@ -213,7 +213,7 @@ impl<W: Write + Send> Sheet<W> {
     /// The payout follows the closing balance, which is the one that the members signed.
     pub(crate) fn close(&mut self, ending: Ending, header: &Header, edge: Edge) -> Result<()> {
         let (party, others) = (ending.holder.party(), -edge.others_balance);
-        let line = Line::of_payout(ending.payout_id(header), party, edge.balance);
+        let line = ending.payout(header, edge.balance);
         let settlement = match ending.paid_out {
             PaidOut::InPeriod(settlement) if (line.amount, others) != (0, 0) => Some(settlement),
             _ => None,
@@ -323,7 +323,7 @@ mod tests {
     fn an_account_with_its_sub_accounts_has_ids_of_its_own_in_camt() {
         let account = Address::owner_only(PublicKey([9; 32]));
         let [alone, whole] = [Holder::address(account), Holder::account(account)].map(|holder| {
-            let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet };
+            let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet, is_of_member: true };
             let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
             written(Format::Camt, <_>::default(), |sheet| {
                 sheet.close(ending, &header(), edge).unwrap()
@@ -337,7 +337,8 @@ mod tests {
 
     fn camt_of(lines: &[Line], ending: Ending) -> String {
         written(Format::Camt, <_>::default(), |sheet| {
-            lines.iter().for_each(|it| sheet.line(&header(), it, true, <_>::default()).unwrap());
+            let later = Header { number: 1, ..header() };
+            lines.iter().for_each(|it| sheet.line(&later, it, true, <_>::default()).unwrap());
             let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
             sheet.close(ending, &header(), edge).unwrap()
         })
@@ -352,7 +353,7 @@ mod tests {
         let [payer, payee] = [8, 9].map(|it| Address::owner_only(PublicKey([it; 32])));
         let line = |at| Line { place: 1, ..Line::of_payout(<_>::default(), Party::Address(at), 3) };
         let holder = Holder::address(payee);
-        let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet };
+        let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet, is_of_member: true };
         let alone = camt_of(&[line(payee)], ending);
         let with_payer = camt_of(&[line(payer), line(payee)], ending);
         assert_eq!(last_of(&alone, "<AcctSvcrRef>"), last_of(&with_payer, "<AcctSvcrRef>"));
@@ -365,7 +366,7 @@ mod tests {
         let start = |month| format!("2027-0{month}-01T00:00:00.000Z");
         let [first, second] = [1, 2].map(|month| {
             let times = [month, month + 1].map(|it| start(it).parse().ok());
-            camt_of(&[], Ending { holder: &holder, times, paid_out: PaidOut::NotYet })
+            camt_of(&[], Ending { holder: &holder, times, paid_out: PaidOut::NotYet, is_of_member: true })
         });
         assert_eq!(["<FrDtTm>", "<ToDtTm>"].map(|tag| last_of(&second, tag)), [2, 3].map(start));
         assert_ne!(last_of(&first, "<Stmt><Id>"), last_of(&second, "<Stmt><Id>"));

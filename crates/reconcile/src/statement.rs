@@ -227,8 +227,10 @@ impl Statement {
         let of = (party, self.unit.asset);
         self.source.walk(&self.anchor, of, first, last.number, &mut add).await?;
         add(&settlement, returns)?;
+        let members = self.manifest.at(last.edition());
+        let is_of_member = holder.own().all(|it| members.member_funded_by(&it.owner).is_some());
         sheet.close(
-            Ending { holder, times: self.times, paid_out },
+            Ending { holder, times: self.times, paid_out, is_of_member },
             last,
             edge(last, last_backing, balance)?,
         )?;

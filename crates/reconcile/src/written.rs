@@ -83,7 +83,7 @@ impl Written {
         }
         self.check_times()?;
         let is_payout = |it: &Line| {
-            (&*it.kind, it.snapshot) == ("paid_out", closing.snapshot)
+            matches!(&*it.kind, "paid_out" | "claimable") && it.snapshot == closing.snapshot
                 && party.includes(&it.address)
                 && (it.time.is_none() || it.time >= closing.time())
                 && it.added_to(closing.balances()) == Some((0, 0))

@@ -1,6 +1,8 @@
 //! What a store's folder shows of the newest rounds: all that was saved, and no more.
 
-use headwater_files::{ExitKit, SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json, read_json};
+use headwater_files::{
+    ExitKit, SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json, read_json,
+};
 use headwater_reconcile::{Archive, verify};
 
 use super::*;
@@ -55,8 +57,10 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
 
     let undone = std::fs::read(&unsaved).unwrap();
     net.member(member(0)).start().unwrap();
-    pair.until(|| [SETTLEMENT_FILE, SETTLED_MS_FILE].iter().all(|it| stored.join(it).exists())).await;
-    let settled_ms = net.ledger_client().settled_ms(net.plan().manifests[0].head_id()).await.unwrap();
+    pair.until(|| [SETTLEMENT_FILE, SETTLED_MS_FILE].iter().all(|it| stored.join(it).exists()))
+        .await;
+    let settled_ms =
+        net.ledger_client().settled_ms(net.plan().manifests[0].head_id()).await.unwrap();
     assert_eq!(settled_ms, read_json(&stored.join(SETTLED_MS_FILE)).ok());
     wait_until_stored(&pair, saved).await;
 

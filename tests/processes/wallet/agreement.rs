@@ -211,7 +211,7 @@ async fn all_records_of_random_orders_agree_also_after_a_move() {
         let [balance, income] = firm.assert_records_agree(0, wallet, &unit).await;
         assert!(income > FUNDS.into());
         let own = open.iter().filter(|it| it.maker == firm.account && it.sum.unit == unit);
-        owned.push(balance + own.map(|it| i128::from(it.sum.amount)).sum::<i128>());
+        owned.push(balance + own.map(|it| it.sum.amount as i128).sum::<i128>());
     }
 
     firm.close(0).await;
