@@ -592,7 +592,6 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [camt.053 gave a line two names, and two statements one](bugs/names-in-camt-053.md)
 - [A statement took its payment ids from another head](bugs/payment-ids-from-another-head.md)
 - [Statements lacked the payout, so a moved balance counted twice](bugs/statements-lacked-the-payout.md)
-- [What statements still get wrong](bugs/what-statements-still-get-wrong.md)
 
 ### Status, limits and connections
 

@@ -177,8 +177,9 @@ async fn the_ledgers_files() {
         let (before, dust) = (fs::read(&snapshot).ok(), Entry::new(1, net.address(member(1))));
         net.ledger_admin().unwrap().faucet(&vec![dust; 120_000]).await.unwrap();
         let is_written = || async {
- ensure!(Some(fs::read(&snapshot)?) != before, "it has not written its cache");
- Ok(()) };
+            ensure!(Some(fs::read(&snapshot)?) != before, "it has not written its cache");
+            Ok(())
+        };
         wait_for(Some(ledger), is_written).await.unwrap();
     };
     write_cache().await;

@@ -276,6 +276,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_record_that_cannot_be_read_is_not_taken_for_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, find) = (folder.path().join(file_name(Err("5 to bob"))), || {
+            Journal::find_unfinished(folder.path(), |_| true)
+        });
+        fs::write(folder.path().join("notes.json"), "a user's").unwrap();
+        assert_eq!(find().unwrap(), None);
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(find().is_err());
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, "{").unwrap();
+        assert!(find().unwrap_err().to_string().contains("damaged"));
+    }
+
+    #[test]
     fn a_payment_is_recalled_until_finished_and_for_good_with_an_id() {
         let folder = tempfile::tempdir().unwrap();
         let open = |id: Option<&str>, details: &str| {

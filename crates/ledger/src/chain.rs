@@ -57,6 +57,8 @@ pub struct Ledger {
     grant_count: u64,
     pub(crate) granted: Amounts,
     pub(crate) forks: u64,
+    #[borsh(skip)]
+    pub(crate) choices: crate::listed::Choices,
 }
 
 impl Ledger {
@@ -80,6 +82,7 @@ impl Ledger {
             retired: Retired::default(),
             grants: Vec::new(),
             grant_count: 0,
+            choices: <_>::default(),
             granted: Amounts::default(),
             forks: 0,
         })

@@ -12,6 +12,7 @@ mod config;
 mod contract;
 mod error;
 mod fork;
+mod listed;
 mod mining;
 mod offer;
 mod query;

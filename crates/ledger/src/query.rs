@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, FuelEntry,
-    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Phase, PublicKey, TransferId,
-    ViewQuery,
+    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, Phase, PublicKey, TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
@@ -18,13 +17,8 @@ use crate::state::{EventKey, Stage};
 use crate::{DepositState, Ledger, LedgerEntry};
 
 const VIEW_FUEL_ENTRIES: usize = 64;
-const VIEW_DEPOSITS: usize = headwater_format::limits::SURELY_LISTED_DEPOSITS + VIEW_REFUNDS;
-/// Of those, the room that is kept for refunds.
-const VIEW_REFUNDS: usize = 16;
 /// A view ends with the first block that takes it to this many events.
 const VIEW_EVENTS: usize = 256;
-
-type OpenDeposit<'a> = (DepositId, &'a Arc<Deposit>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "state")]
@@ -164,7 +158,7 @@ impl Ledger {
             min_fee: self.config.min_fee,
             crowded_out_fee: self.block(tip.height).map_or(0, |block| block.crowded_out_fee),
             head: self.head(query.head),
-            deposits: self.open_deposits(query.head),
+            deposits: self.listed_deposits(query.head),
             fuel: fuel.into_iter().map(to_fuel).collect(),
             events,
             events_through,
@@ -176,11 +170,8 @@ impl Ledger {
     /// The heads that have not settled, and have `key` as a member's head key or fuel key. An announced
     /// manifest does not count, as any head can announce another firm's card.
     pub fn heads_served_by(&self, key: PublicKey) -> Vec<HeadId> {
-        let serves = |card: &MemberCard| card.keys.head == key || card.keys.fuel == key;
-        let heads = self.state.heads.iter().filter(|(_, head)| {
-            !matches!(head.stage, Stage::Settled { .. }) && head.manifest.members.iter().any(serves)
-        });
-        heads.map(|(id, _)| *id).collect()
+        let all = (key, HeadId::default())..=(key, HeadId([u8::MAX; 32]));
+        self.state.by_key.range(all).map(|(_, id)| *id).collect()
     }
 
     pub fn head(&self, id: HeadId) -> Option<HeadOnLedger> {
@@ -347,39 +338,6 @@ impl Ledger {
         let wanted = (head, after + 1, 0)..(head, final_height + 1, 0);
         self.state.events.range(wanted).all(|(key, kind)| take(key, kind));
         (events, cut_at.unwrap_or(final_height))
-    }
-
-    fn open_deposits(&self, head: HeadId) -> Vec<(DepositId, Deposit)> {
-        let all = (head, 0, DepositId::default())..(head, u64::MAX, DepositId::default());
-        let mut open: Vec<_> = (self.state.open_deposits.range(all))
-            .map(|(_, _, id)| (*id, &self.state.deposits[id].terms))
-            .collect();
-        if open.len() > VIEW_DEPOSITS {
-            open = self.most_pressing(head, open);
-        }
-        open.into_iter().map(|(id, terms)| (id, Deposit::clone(terms))).collect()
-    }
-
-    /// Dust must hide neither the deposits that the head could take, oldest first, nor the refunds
-    /// that its members would pay for: their own first, and then the largest.
-    fn most_pressing<'a>(&self, id: HeadId, open: Vec<OpenDeposit<'a>>) -> Vec<OpenDeposit<'a>> {
-        let head = self.state.heads.get(&id);
-        let (manifest, fee) = (head.map(|head| &head.manifest), self.config.min_fee);
-        let members = head.map_or(&[][..], |head| &head.manifest.members);
-        let has_ended = head.is_some_and(|head| head.stage != Stage::Open);
-        let is_lapsed = |terms: &Deposit| has_ended || terms.deadline <= self.tip().height;
-        let (mut wanted, mut rest): (Vec<_>, Vec<_>) = open
-            .into_iter()
-            .partition(|(_, it)| !is_lapsed(it) && manifest.is_none_or(|head| head.takes(it)));
-        rest.sort_by_cached_key(|(_, terms)| {
-            let is_due = is_lapsed(terms)
-                && manifest
-                    .map_or(terms.value() > fee.into(), |it| it.is_worth_refunding(terms, fee));
-            let is_members = members.iter().any(|card| card.keys.funds == terms.refund.owner);
-            Reverse((is_due, is_members, terms.value()))
-        });
-        wanted.truncate(VIEW_DEPOSITS - rest.len().min(VIEW_REFUNDS));
-        wanted.into_iter().chain(rest).take(VIEW_DEPOSITS).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_UNCREDITED;
-use headwater_format::{Certificate, DepositId, EntryId, HeadId, Operation, TransferId};
+use headwater_format::{Certificate, DepositId, EntryId, HeadId, Operation, PublicKey, TransferId};
 
 use crate::error::require;
 use crate::state::State;
@@ -56,17 +56,32 @@ struct Waiting {
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_tags)]
 pub(crate) struct Queue {
     waiting: BTreeMap<Rank, Waiting>,
     /// The transfers that take room, by [`eviction_fee`]. The last is evicted first.
     evictable: BTreeMap<Rank, Rank>,
     by_id: BTreeMap<TransferId, Rank>,
     by_place: BTreeMap<Place, Rank>,
+    /// Deposits, by their last witness.
+    #[borsh(skip)]
+    by_tag: BTreeSet<(PublicKey, Rank)>,
     arrivals: u64,
     turned_away_fee: u64,
 }
 
 impl Queue {
+    fn index_tags(&mut self) {
+        let tags =
+            self.waiting.iter().filter_map(|(rank, it)| tag_of(&it.verified.0).zip(Some(*rank)));
+        self.by_tag = tags.collect();
+    }
+
+    pub fn tagged(&self, tag: PublicKey) -> impl Iterator<Item = &Candidate> {
+        let [first, last] = [0, u64::MAX].map(|it| (tag, Rank { fee: Reverse(!it), arrival: it }));
+        self.by_tag.range(first..=last).map(|(_, rank)| self.get(*rank))
+    }
+
     pub fn len(&self) -> usize {
         self.waiting.len()
     }
@@ -175,6 +190,7 @@ impl Queue {
         let rank = Rank { fee: Reverse(candidate.fee()), arrival: self.arrivals };
         let eviction_rank = eviction_fee.map(|fee| Rank { fee: Reverse(fee), ..rank });
         self.by_id.insert(candidate.id, rank);
+        self.by_tag.extend(tag_of(candidate).zip(Some(rank)));
         self.evictable.extend(eviction_rank.zip(Some(rank)));
         self.by_place.extend(places(candidate, rules).map(|place| (place, rank)));
         self.waiting.insert(rank, Waiting { verified, eviction_rank });
@@ -191,6 +207,9 @@ impl Queue {
     fn remove(&mut self, rank: Rank) -> Option<Verified> {
         let Waiting { verified, eviction_rank } = self.waiting.remove(&rank)?;
         self.by_id.remove(&verified.0.id);
+        if let Some(tag) = tag_of(&verified.0) {
+            self.by_tag.remove(&(tag, rank));
+        }
         if let Some(rank) = eviction_rank {
             self.evictable.remove(&rank);
         }
@@ -226,6 +245,11 @@ fn eviction_fee(candidate: &Candidate, state: &State, rules: Rules) -> Option<u6
         (Some(head), Rules::V1) => Some(state.heads[&head].manifest.terms.dispute_fee),
         (Some(_), _) => None,
     }
+}
+
+fn tag_of(candidate: &Candidate) -> Option<PublicKey> {
+    let is_deposit = matches!(candidate.operation(), Some(Operation::Deposit(_)));
+    candidate.transfer.witnesses.last().filter(|_| is_deposit).map(|it| it.key)
 }
 
 fn inputs(candidate: &Candidate) -> impl Iterator<Item = EntryId> + '_ {

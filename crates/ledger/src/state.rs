@@ -97,6 +97,12 @@ pub(crate) struct Raised {
 
 type AddressKey = (Address, Asset, Reverse<u64>, EntryId);
 
+fn keys_of(id: HeadId, head: &HeadRecord) -> impl Iterator<Item = (PublicKey, HeadId)> {
+    let members =
+        head.manifest.members.iter().filter(|_| !matches!(head.stage, Stage::Settled { .. }));
+    members.flat_map(move |card| [(card.keys.head, id), (card.keys.fuel, id)])
+}
+
 fn address_key(LedgerEntry { id, entry, .. }: &LedgerEntry) -> AddressKey {
     (entry.address, entry.asset, Reverse(entry.amount), *id)
 }
@@ -163,6 +169,9 @@ pub(crate) struct State {
     /// The accounts whose keys are revoked, with the height of that.
     pub revocations: BTreeMap<Address, u64>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
+    /// The heads that have not settled, by their members' head keys and fuel keys.
+    #[borsh(skip)]
+    pub by_key: BTreeSet<(PublicKey, HeadId)>,
     /// By head and height, the header that each block raised it to.
     numbers: BTreeMap<(HeadId, u64), Raised>,
     /// The closed heads that have blocks left.
@@ -227,6 +236,7 @@ impl State {
     /// Makes what a snapshot leaves out.
     pub fn rebuild_indexes(&mut self) {
         self.by_address = self.entries.values().map(address_key).collect();
+        self.by_key = self.heads.iter().flat_map(|(id, head)| keys_of(*id, head)).collect();
         self.totals = self.count_totals();
     }
 
@@ -323,6 +333,9 @@ impl State {
     }
 
     fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {
+        let old_keys = self.heads.get(&id).into_iter().flat_map(|head| keys_of(id, head));
+        old_keys.for_each(|key| _ = self.by_key.remove(&key));
+        self.by_key.extend(new.iter().flat_map(|head| keys_of(id, head)));
         swap(
             &mut self.heads,
             &mut self.running_windows,

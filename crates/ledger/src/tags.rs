@@ -80,7 +80,7 @@ impl Ledger {
         let heights: BTreeSet<_> =
             ids.filter_map(|(_, id)| self.state.transfer_heights.get(id)).collect();
         let mut found = tagged_in(heights.into_iter().filter_map(|it| self.block(*it)), tag);
-        let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
+        let queued = self.queue.tagged(tag.1).map(|it| &it.transfer);
         let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
         found.extend(queued.chain(returning).filter(|it| is_tagged(it, tag)).cloned());
         found

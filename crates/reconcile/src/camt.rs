@@ -101,7 +101,7 @@ impl<W: Write> Camt<W> {
     }
 
     pub fn close(&mut self, ending: Ending, header: &Header, mut balance: i128) -> Result<()> {
-        let Ending { holder, times: [from, to], paid_out } = ending;
+        let Ending { holder, times: [from, to], paid_out, .. } = ending;
         let mut last_time = time_of(header);
         // The account has the same id in the next head, where it opens on 0.
         match paid_out {

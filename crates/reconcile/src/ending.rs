@@ -39,7 +39,8 @@ pub struct Ending<'a> {
 impl Ending<'_> {
     /// No transfer of the head makes the payout, so it has a name of its own.
     pub fn payout(&self, header: &Header, balance: i128) -> Line {
-        let (party, kind) = (self.holder.party(), if self.is_of_member { "paid_out" } else { "claimable" });
+        let (party, kind) =
+            (self.holder.party(), if self.is_of_member { "paid_out" } else { "claimable" });
         let id = TransferId(hash_of("payout", &(header.head, party)).0);
         Line { kind, ..Line::of_payout(id, party, balance) }
     }

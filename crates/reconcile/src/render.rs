@@ -323,7 +323,12 @@ mod tests {
     fn an_account_with_its_sub_accounts_has_ids_of_its_own_in_camt() {
         let account = Address::owner_only(PublicKey([9; 32]));
         let [alone, whole] = [Holder::address(account), Holder::account(account)].map(|holder| {
-            let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet, is_of_member: true };
+            let ending = Ending {
+                holder: &holder,
+                times: [None; 2],
+                paid_out: PaidOut::NotYet,
+                is_of_member: true,
+            };
             let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
             written(Format::Camt, <_>::default(), |sheet| {
                 sheet.close(ending, &header(), edge).unwrap()
@@ -353,7 +358,12 @@ mod tests {
         let [payer, payee] = [8, 9].map(|it| Address::owner_only(PublicKey([it; 32])));
         let line = |at| Line { place: 1, ..Line::of_payout(<_>::default(), Party::Address(at), 3) };
         let holder = Holder::address(payee);
-        let ending = Ending { holder: &holder, times: [None; 2], paid_out: PaidOut::NotYet, is_of_member: true };
+        let ending = Ending {
+            holder: &holder,
+            times: [None; 2],
+            paid_out: PaidOut::NotYet,
+            is_of_member: true,
+        };
         let alone = camt_of(&[line(payee)], ending);
         let with_payer = camt_of(&[line(payer), line(payee)], ending);
         assert_eq!(last_of(&alone, "<AcctSvcrRef>"), last_of(&with_payer, "<AcctSvcrRef>"));
@@ -366,7 +376,10 @@ mod tests {
         let start = |month| format!("2027-0{month}-01T00:00:00.000Z");
         let [first, second] = [1, 2].map(|month| {
             let times = [month, month + 1].map(|it| start(it).parse().ok());
-            camt_of(&[], Ending { holder: &holder, times, paid_out: PaidOut::NotYet, is_of_member: true })
+            camt_of(
+                &[],
+                Ending { holder: &holder, times, paid_out: PaidOut::NotYet, is_of_member: true },
+            )
         });
         assert_eq!(["<FrDtTm>", "<ToDtTm>"].map(|tag| last_of(&second, tag)), [2, 3].map(start));
         assert_ne!(last_of(&first, "<Stmt><Id>"), last_of(&second, "<Stmt><Id>"));

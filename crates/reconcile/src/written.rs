@@ -83,7 +83,8 @@ impl Written {
         }
         self.check_times()?;
         let is_payout = |it: &Line| {
-            matches!(&*it.kind, "paid_out" | "claimable") && it.snapshot == closing.snapshot
+            matches!(&*it.kind, "paid_out" | "claimable")
+                && it.snapshot == closing.snapshot
                 && party.includes(&it.address)
                 && (it.time.is_none() || it.time >= closing.time())
                 && it.added_to(closing.balances()) == Some((0, 0))

@@ -83,6 +83,7 @@ impl Table {
         }
         move_strays(folder).map_err(classified)?;
         check_manifests(&folder.join("keyspaces")).map_err(classified)?;
+        check_logs(folder)?;
         let _opening = Opening::of(folder);
         let builder =
             Database::builder(folder).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_FILES));
@@ -231,6 +232,19 @@ fn move_strays(folder: &Path) -> io::Result<()> {
     numbered(&folder.join("keyspaces"))?
         .iter()
         .try_for_each(|it| numbered(&it.join("tables")).map(drop))
+}
+
+/// The store panics on a log that is a link or a folder, which would mark a sound cache as damaged.
+fn check_logs(folder: &Path) -> io::Result<()> {
+    for entry in
+        folder.try_exists()?.then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten()
+    {
+        let (path, kind) = entry.and_then(|it| Ok((it.path(), it.file_type()?)))?;
+        if path.extension().is_some_and(|it| it == "jnl") && !kind.is_file() {
+            return Err(io::Error::other(format!("{} is not a plain file", path.display())));
+        }
+    }
+    Ok(())
 }
 
 /// The store keeps a checksum of each table's manifest but never compares it, and panics on some

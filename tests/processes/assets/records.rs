@@ -173,9 +173,13 @@ async fn a_payout_whose_time_is_unknown_is_not_dated_by_the_last_snapshot() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outside_owners_balance_is_not_called_paid_by_the_settlement() {
     let market @ Market { net, folder, node, .. } = &Market::new().await;
-    let outsider = Address::owner_only(SecretKey::generate().public()).named(net.plan().manifests[0].head_id());
+    let outsider = Address::owner_only(SecretKey::generate().public())
+        .named(net.plan().manifests[0].head_id());
     market.pay(&format!("pay {outsider} 777 --id wage")).unwrap();
     market.settle().await;
     let statement = run(folder, &format!("statement {outsider} {node}"));
-    assert_eq!(["kind", "amount"].map(|it| text(&statement["paid_out"][it])), ["claimable", "-777"]);
+    assert_eq!(
+        ["kind", "amount"].map(|it| text(&statement["paid_out"][it])),
+        ["claimable", "-777"]
+    );
 }
