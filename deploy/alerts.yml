@@ -65,7 +65,7 @@ groups:
           summary: The member has not heard every peer since it started, so it will not close the head by itself.
 
       - alert: HeadwaterHalted
-        expr: headwater_condition{condition="halted"} == 1
+        expr: headwater_condition{condition="halted"} == 1 unless ignoring(condition) headwater_has_left == 1
         labels: { severity: page }
         annotations:
           summary: The member has stopped signing. Its status says why.

@@ -529,7 +529,10 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/CloseOrder" } } }
       responses:
         "200":
-          description: The order is in force, and on the member's disk unless the reply warns that a restart may undo it
+          description: The order is on the member's disk
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
+          description: The order is in force, but a restart or one lost disk may undo it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/end:
@@ -544,6 +547,9 @@ paths:
         "200":
           description: The member proposes it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
+          description: The order is in force, but a restart or one lost disk may undo it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/postpone:
     post:
@@ -556,6 +562,9 @@ paths:
       responses:
         "200":
           description: It is put off
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
+          description: The order is in force, but a restart or one lost disk may undo it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/approve:
@@ -570,6 +579,9 @@ paths:
         "200":
           description: The member proposes it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
+          description: The order is in force, but a restart or one lost disk may undo it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/take-back:
     post:
@@ -579,6 +591,9 @@ paths:
       responses:
         "200":
           description: The member proposes no manifest
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
+          description: The order is in force, but a restart or one lost disk may undo it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/group/hand-over:
@@ -1431,7 +1446,10 @@ components:
             refuses_transfers: { type: boolean, description: "This member takes no transfer for now, so use another." }
         close_held_by:
           description: Why this member would start no close by itself just now.
-          enum: [replaced, unvouched, loading, postponed, no_ledger, null]
+          enum: [replaced, unvouched, loading, postponed, null]
+        close_waits_for_ledger:
+          type: boolean
+          description: A stall has reached the limit, but this member does not get through to the main ledger.
         closed_by:
           description: The members that say that they decided to close the head.
           type: array
@@ -1535,6 +1553,7 @@ components:
         closed_on:
           description: After a close, the snapshot that the ledger would pay by, or has.
           oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }]
+        exit_fuel_lacking: { $ref: "#/components/schemas/Amount", description: "What the fuel key must get before this member can close and settle." }
         is_close_stale: { type: boolean, description: "This member has a better certificate than that one." }
         paid_height: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
     Recent:

@@ -6,8 +6,8 @@
 
 **Cause.** The log was believed, though a restored one lacks what came after.
 
-**Fix.** A node that sees a loss of data drops its approval, and logs that before it fetches a round. It keeps the manifest for its guard. The status shows an open seal that still proposes. Taking an approval back starts a round if all peers are linked, as only that shows a backup to be old. With a peer away it starts none, so a restore before the next round still goes unnoticed.
+**Fix.** A node that sees a loss of data drops its approval, and logs that before it fetches a round. It keeps the manifest for its guard. The status shows an open seal that still proposes. Taking an approval back starts a round if all peers are linked, which shows a backup to be old. With a peer away it starts none, so it also [leaves a trace on the ledger](../decisions/a-trace-of-a-take-back.md).
 
-**Cost.** An operator approves again after a restore.
+**Cost.** An operator approves again after a restore. A take-back costs one routine fee, and after a restart an approval counts two blocks later.
 
-**Tests.** `members::tests::approvals`, with the mutants `trust-a-restored-approval` and `take-back-in-silence`.
+**Tests.** `members::tests::approvals`, with the mutants `trust-a-restored-approval`, `overlook-a-trace` and `take-back-in-silence`.

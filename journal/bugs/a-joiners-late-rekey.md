@@ -6,8 +6,8 @@
 
 **Cause.** Only those who stay looked for that, and only as they approved.
 
-**Fix.** Every member looks, also among its `pending` transfers, and refuses such a transfer from then until the turn.
+**Fix.** Every member looks, also among its `pending` transfers, and refuses such a transfer from then until the turn. That first fix missed one in an open round. So a member now proposes only once all that it took before its approval is saved, and it has looked again.
 
-**Cost.** A joiner cannot replace those keys meanwhile. A `rekey` that is in an open round, and not yet `pending`, at the moment of the last approval still gets through.
+**Cost.** A joiner cannot replace those keys meanwhile. An approval of a join counts a round or two later.
 
-**Tests.** `a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money`.
+**Tests.** `a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money`, and the mutant `propose-beside-a-rekey`.

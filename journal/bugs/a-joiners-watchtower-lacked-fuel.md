@@ -1,13 +1,13 @@
-# A joiner's watchtower that is not ready closes the head
+# A joiner's watchtower that lacked fuel closed the head
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** With a lower fee, the watchtower had fuel only for that. All approvals passed, and the head stalled at the turn.
 
-**Cause.** An approval checks the joiner's own fuel key, and does not ask whether its watchtower is ready.
+**Cause.** An approval checked the joiner's own fuel key. No manifest names a watchtower.
 
-**Fix.** None yet. `configure` prints the higher sum.
+**Fix.** Each approval calls the joiner. Until the join is announced, that turns the call away, with the reason, unless its watchtower answers and has a reserve for the higher fee. The watchtower's own readiness would not do, as it goes by the ledger's present fee.
 
-**Cost.** The head closes, and no money is lost.
+**Cost.** A joiner's watchtower must run before the members approve.
 
-**Tests.** None yet.
+**Tests.** `nobody_approves_a_joiner_whose_watchtower_could_not_pay_for_a_dispute`.

@@ -1,13 +1,13 @@
-# A firm that has left cannot read its own history
+# A firm that had left could not read its own history
 
 **Found by** a model tester, on real processes.
 
-**How it showed.** Its node refuses look-ups, receipts and archives until the head settles, also for snapshots that it signed.
+**How it showed.** Its node refused look-ups, receipts and archives for good, also for snapshots that it had signed.
 
-**Cause.** The fix in `a-leaver-still-answered.md` refuses by route, and not by snapshot.
+**Cause.** The fix in `a-leaver-still-answered.md` refused by route, and not by snapshot.
 
-**Fix.** None yet.
+**Fix.** Once it has left, the server finds the last snapshot before the agreement in history, and takes that for the saved one. Reads of the present stay refused. Its last part of history ends at once, so that its object store gets that too. Logging that number would not have helped a firm that left under 0.8.0.
 
-**Cost.** A leaver must save its records before it approves.
+**Cost.** None.
 
-**Tests.** None yet.
+**Tests.** `a_firm_that_has_left_shows_its_history_up_to_the_agreement`.

@@ -1,4 +1,4 @@
-# Nobody can fetch from a leaver after the turn
+# Nobody could fetch from a leaver after the turn
 
 **Found by** a model tester, on real processes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A node that sees the turn links only under the new manifest.
 
-**Fix.** None yet. Lingering under the old manifest for some seconds was considered, but it helps only if the leaver is up just then. A link to a former member, for fetching alone, would be a rule.
+**Fix.** Until the new members have signed a header, a leaver is a source of last resort. The stayer calls it as a guest under the old manifest, which a leaver already admits. Lingering under the old manifest would help only if the leaver were up just then.
 
-**Cost.** The head has to close.
+**Cost.** A leaver that is gone costs a member that catches up one time-out per pass through its sources.
 
-**Tests.** `stayers_that_lose_their_disks_at_the_turn_fetch_from_the_leaver` is expected to fail.
+**Tests.** `stayers_that_lose_their_disks_at_the_turn_fetch_from_the_leaver`, with the mutant `ask-no-leaver`, and `a_leaver_that_never_answers_keeps_them_from_no_exit`.

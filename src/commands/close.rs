@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Condition, Status};
 use headwater_files::fingerprint;
@@ -52,12 +52,16 @@ async fn close(args: Args, out: Output) -> Result<()> {
         (_, Some(least)) => client.close_from(status.head, least).await?,
         (_, None) => client.close(status.head).await?,
     };
+    let lack_of_fuel = status.exit_fuel_advice();
     let is_closing = args.postpone.is_none() && !args.cooperative;
     ensure!(
         !is_closing || args.wait || status.ledger.is_some_and(|it| !it.is_lost && !it.offers_fail),
         "this member has stopped signing, but does not get through to the main ledger, so nothing \
          may be sent yet. It keeps trying: watch `headwater status`, or use `headwater exit`"
     );
+    if let Some(advice) = lack_of_fuel.filter(|_| is_closing && !args.wait) {
+        bail!("this member has stopped signing, but {advice}");
+    }
     if !args.wait {
         out.result(&accepted, &accepted.message);
         return Ok(());

@@ -44,7 +44,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     let alarms = node.alarms().into_iter().filter(|alarm| alarm.tone == Tone::Bad);
     rows.extend(alarms.map(|it| ("ALARM", format!("{}. {}", it.brief, it.advice))));
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
-    rows.extend(status.close_held_by.map(|hold| ("no close", hold.to_string())));
+    rows.extend(status.why_no_close().map(|why| ("no close", why)));
     // Under load some member is always a moment behind.
     if status.condition != Condition::Saving {
         rows.extend(list(&status.waiting_for, node).map(|members| ("waiting for", members)));

@@ -126,6 +126,7 @@ for (const [name, samples, alerts] of [
   ["offers that fail", { headwater_ledger_offers_fail: 1 }, ["OffersFail"]],
   ["a start with a peer absent", { headwater_close_needs_order: 1 }, ["CloseNeedsOrder"]],
   ["a halt", condition("halted"), ["Halted"]],
+  ["a firm that has left", { ...condition("halted"), headwater_has_left: 1 }, []],
   ["a close", { ...condition("closing"), ...cut, headwater_dispute_reserve: 0 }, ["Closing"]],
   ["a close with too little fuel", { ...condition("closing"), ...spent }, ["Closing", "FuelLow"]],
   ["a shared fuel key", { headwater_shares_fuel_key: 1 }, ["FuelKeyShared"]],

@@ -1,6 +1,8 @@
 //! Operators amend a running head with the commands, while its members go on paying.
 
 mod exits;
+mod kits;
+mod leavers;
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};

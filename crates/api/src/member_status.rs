@@ -116,6 +116,9 @@ pub struct Status {
     /// Why it would start no close by itself just now.
     #[serde(default)]
     pub close_held_by: Option<CloseHold>,
+    /// A stall has reached the limit, but the main ledger may be all that is missing.
+    #[serde(default)]
+    pub close_waits_for_ledger: bool,
     /// None at a lone node.
     pub group: Option<GroupStatus>,
 }
@@ -161,6 +164,25 @@ impl Status {
     pub fn other_exit_amounts(&self) -> Vec<Sum> {
         let held = self.assets.iter().filter(|it| it.exit_amount > 0);
         held.map(|it| it.unit.sum(it.exit_amount)).collect()
+    }
+
+    /// Why it would start no close by itself just now, for people.
+    pub fn why_no_close(&self) -> Option<String> {
+        let cut_off =
+            "it does not get through to the main ledger, which may be all that stalls the head";
+        let held = self.close_held_by.map(|hold| hold.to_string());
+        held.or(self.close_waits_for_ledger.then(|| cut_off.to_owned()))
+    }
+
+    /// What an operator must do before an order to close can be carried out, if anything.
+    pub fn exit_fuel_advice(&self) -> Option<String> {
+        let lacking = self.ledger.as_ref()?.exit_fuel_lacking;
+        (lacking > 0).then(|| {
+            format!(
+                "the fuel key lacks {lacking} for closing and settling. The order is kept, and goes \
+                 on once that is paid. Or use `headwater exit --fuel-key`"
+            )
+        })
     }
 
     pub fn has_paid(&self) -> bool {
@@ -240,6 +262,11 @@ pub struct LedgerStatus {
     #[serde(default)]
     #[borsh(skip)]
     pub is_close_stale: bool,
+    /// What the fuel key must get before this member can close and settle.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default)]
+    #[borsh(skip)]
+    pub exit_fuel_lacking: u64,
 }
 
 /// How much of the head's room the transfers sent through one member take.

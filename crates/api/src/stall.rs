@@ -110,8 +110,6 @@ pub enum CloseHold {
     Loading,
     #[error("its operator has postponed that")]
     Postponed,
-    #[error("it does not get through to the main ledger, which may be all that stalls the head")]
-    NoLedger,
 }
 
 /// A member that decided by itself to close the head. The main ledger does not record that.

@@ -258,7 +258,10 @@ impl Content {
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));
-        records.extend([Record::Holds(holds), Record::Pending { replaces: true, chunks: pending }]);
+        records.extend([
+            Record::Holds(holds),
+            Record::Pending { replaces: true, chunks: pending.to_vec() },
+        ]);
         records.push(Record::Skipped { replaces: true, transfers: skipped });
         records.extend(close_reason.map(Record::CloseReason));
         records.extend(closing.then_some(Record::Closing));
@@ -303,7 +306,9 @@ impl Content {
             }
             Record::Best(it) => new_if(it.outranks(facts.best.as_deref())),
             Record::Holds(holds) => new_if(!holds.is_empty() && *holds != facts.holds),
-            Record::Pending { replaces, chunks } => new_if(!*replaces || *chunks != facts.pending),
+            Record::Pending { replaces, chunks } => {
+                new_if(!*replaces || !facts.pending.iter().eq(chunks))
+            }
             Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),
             Record::CloseReason(why) => new_if(Some(&*why) != facts.close_reason.as_ref()),
             Record::Closing => new_if(!facts.closing),

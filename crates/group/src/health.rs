@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::Rank;
-use headwater_head::{CloseHold, CloseReason, NodeRole, NodeTrouble};
+use headwater_head::{CloseHold, CloseReason, NodeRole, NodeTrouble, Tip};
 
 use crate::leaderless::Waited;
 use crate::pair::NodeId;
@@ -39,6 +39,8 @@ pub(crate) struct Health {
     pub twins: u8,
     /// What it has counted, while transfers want a leader and it has none.
     pub waited: Option<Waited>,
+    /// The newest block, if it could send a close to the ledger.
+    pub tip: Option<Tip>,
     pub close_hold: Option<CloseHold>,
     /// Its decision stands, though no leader may have it.
     pub closes_because: Option<CloseReason>,
@@ -53,9 +55,9 @@ pub(crate) struct Health {
 impl Health {
     /// Whether it differs in more than the numbers that move all the time.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
-        let Self { certified, synced, best, history_from, .. } = *self;
+        let Self { certified, synced, best, history_from, tip, .. } = *self;
         let waited = earlier.waited.map(|it| self.waited.unwrap_or(it));
-        *self != Self { certified, synced, best, history_from, waited, ..*earlier }
+        *self != Self { certified, synced, best, history_from, waited, tip, ..*earlier }
     }
 
     /// Whether it leads, or gets its leader's entries.

@@ -371,6 +371,7 @@ mod tests {
     use crate::{Effect, Message};
 
     const HEALTH: Health = Health {
+        tip: None,
         role: NodeRole::Follower,
         term: 1,
         trouble: None,

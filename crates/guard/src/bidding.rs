@@ -100,6 +100,7 @@ pub(crate) enum Work {
     Amend((u32, bool, bool)),
     Refund(DepositId),
     Reshape,
+    Trace,
 }
 
 /// The age of all work that is due. Work that nobody asks about for a whole tip is done.

@@ -16,6 +16,7 @@ mod offering;
 mod reshape;
 mod rival;
 mod tower;
+mod trace;
 
 use headwater_format::{
     BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, KnownManifest, List,
@@ -34,6 +35,7 @@ pub use crate::dispute::exit_fuel;
 pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, dearer, fuel_plan, pay_for, reserve_amount};
 pub use crate::rival::{Rival, rival};
 pub use crate::tower::{Unwanted, supersedes};
+pub use crate::trace::{MAX_TRACE_AMOUNT, traces};
 
 /// What the guard's owner knows about the head.
 #[derive(Clone, Copy)]
@@ -55,6 +57,8 @@ pub struct Knowledge<'a> {
     pub publish: Option<u64>,
     /// Likewise, but not worth any of the reserve.
     pub would_publish: Option<u64>,
+    /// The amount of the [trace](traces) of a take-back, until the ledger has it.
+    pub wanted_trace: Option<u64>,
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
     /// The list of withdrawals with this hash, if at hand.
@@ -73,6 +77,7 @@ impl<'a> Knowledge<'a> {
             closing,
             publish,
             would_publish,
+            wanted_trace: None,
             page: &|_| None,
             list: &|_| None,
         }
@@ -109,6 +114,7 @@ struct OfferInputs {
     tip: BlockRef,
     closing: bool,
     has_first: bool,
+    wanted_trace: Option<u64>,
     /// The best certificate's rank, while a dispute needs it.
     disputed: Option<Rank>,
     disputed_own: Option<Rank>,
@@ -129,6 +135,7 @@ impl OfferInputs {
             tip: view.tip,
             closing: knows.closing,
             has_first: knows.first.is_some(),
+            wanted_trace: knows.wanted_trace,
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.rank()),
             disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::rank),
             publish: [knows.publish, knows.would_publish]
@@ -276,6 +283,7 @@ impl Guard {
             let needs = exit_fuel(view, self.known.newest(), knows.best).needs;
             reshape::offer_for_exit(&context, offering, needs);
         } else {
+            trace::offer(&context, offering, waits);
             reshape::offer(&context, offering, waits);
         }
         // A watchtower leaves routine work to the members, and so does one that has left.

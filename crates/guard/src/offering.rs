@@ -13,6 +13,7 @@ use crate::fuel::{FuelSplit, Loan, cover};
 pub(crate) enum Job {
     Dispute,
     Reshape,
+    Trace,
     Open,
     Sync,
     /// By the least number that the ledger should have.

@@ -7,6 +7,7 @@ use crate::bidding::{Waits, Work};
 use crate::fanout::MAX_PAGES_IN_FLIGHT;
 use crate::fuel::{MAX_FUEL_INPUTS, WORKING_ENTRIES, refill_amounts, spend, total};
 use crate::offering::{Job, Offering};
+use crate::trace::is_trace;
 
 /// A view lists only the largest entries, and must not lose sight of the reserve. The limit leaves
 /// alone what another head on the same fuel key has split for its pages.
@@ -80,6 +81,8 @@ fn split(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
 /// Only at a profit, so that gifts of dust cost nothing.
 fn merge(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
     let mut inputs = offering.free_fuel(Job::Reshape, &context.fuel);
+    let is_undecided = context.coming.is_some_and(|it| it.edition() > context.manifest.edition());
+    inputs.retain(|it| !(is_undecided && is_trace(it)));
     let most =
         if context.fuel.shortfall > 0 { MAX_ENTRIES_WITHOUT_RESERVE } else { MAX_WORKING_ENTRIES };
     if inputs.len() <= most {

@@ -6,20 +6,23 @@
 mod departure;
 #[cfg(test)]
 mod tests;
+mod traces;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use borsh::BorshDeserialize;
 use headwater_api::{AmendmentStatus, AmendmentStep, Approval, LeaversRisk};
 use headwater_format::{
-    Address, AmendProposal, Amounts, Asset, Changing, DepositId, Hash, HeadEvent, HeadView, Header,
-    Manifest, PublicKey, decode, encode,
+    Address, AmendProposal, Amounts, Asset, Changing, DepositId, EntryId, Hash, HeadEvent,
+    HeadView, Header, Manifest, PublicKey, decode, encode,
 };
 use headwater_guard::{Guard, dearer};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use self::departure::{Departure, OwnDeposits, may_be_cut};
+use self::traces::Traces;
 use crate::config::{Known, NodeKeys};
 use crate::intake::Promised;
 use crate::interface::Effect;
@@ -27,15 +30,21 @@ use crate::jobs::state::SharedState;
 use crate::notice::Notice;
 use crate::outbox::Outbox;
 
+const UNCHECKED: &str =
+    "it has restarted, and first looks on the main ledger for a later take-back";
+
 /// The head's manifests, the approved one with a leaver's limits, and whether that approval stands.
 type Facts = (Vec<Manifest>, Option<(Manifest, Amounts)>, bool);
 /// They follow the [`Facts`], if there are any. Release 0.8.0 wrote none.
 type LeaversFacts = (Vec<LeaversRisk>, OwnDeposits);
+/// They come last, if there are any.
+type KnownTraces = (BTreeSet<EntryId>, u64);
 
 /// Whether [`Amending::read`] gets all of that record.
 pub(crate) fn decodes(mut bytes: &[u8]) -> bool {
     Facts::deserialize(&mut bytes).is_ok()
-        && (bytes.is_empty() || decode::<LeaversFacts>(bytes).is_ok())
+        && (bytes.is_empty() || LeaversFacts::deserialize(&mut bytes).is_ok())
+        && (bytes.is_empty() || decode::<KnownTraces>(bytes).is_ok())
 }
 
 pub(crate) struct Amending {
@@ -47,7 +56,10 @@ pub(crate) struct Amending {
     is_approved: bool,
     /// The newest round when it was taken back.
     taken_back_after: Option<u64>,
+    traces: Traces,
     has_fuel: bool,
+    /// What [`Self::check_joiners_again`] last found, and at which tip.
+    joiners_checked: Option<(u64, Result<(), String>)>,
     logged: Option<Vec<u8>>,
     departure: Departure,
     pub was_exposed: bool,
@@ -80,6 +92,8 @@ impl Amending {
             first_seen,
             rekeyed,
             taken_back_after: None,
+            joiners_checked: None,
+            traces: Traces::default(),
             was_exposed: false,
             has_news: true,
         };
@@ -99,11 +113,13 @@ impl Amending {
         self.logged.clone_from(&facts.amending);
         let mut bytes = facts.amending.as_deref().unwrap_or_default();
         let (editions, approved, is_approved) = Facts::deserialize(&mut bytes).unwrap_or_default();
-        let (despite, deposits): LeaversFacts = decode(bytes).unwrap_or_default();
+        let (despite, deposits) = LeaversFacts::deserialize(&mut bytes).unwrap_or_default();
+        (self.traces.known, self.traces.earlier) = decode(bytes).unwrap_or_default();
+        self.traces.is_checked = false;
         self.approval =
             approved.map(|(manifest, most_owned)| Approval { manifest, most_owned, despite });
         (self.is_approved, self.has_news) = (is_approved, true);
-        self.departure = Departure::with(deposits);
+        (self.departure, self.joiners_checked) = (Departure::with(deposits), None);
         if let Some(logged) = Manifest::of_editions(editions) {
             self.take_logged(&logged, facts.best.as_ref().map(|best| &best.header));
         }
@@ -125,8 +141,12 @@ impl Amending {
         let approved = self.approval.as_ref().map(|it| (&it.manifest, &it.most_owned));
         let mut bytes = encode(&(Vec::from_iter(known.editions()), approved, self.is_approved));
         let despite = self.approval.as_ref().map_or(&[][..], |it| &it.despite);
-        if !despite.is_empty() || !deposits.is_empty() {
-            bytes.extend(encode(&(despite, deposits)));
+        if !despite.is_empty()
+            || !deposits.is_empty()
+            || !self.traces.known.is_empty()
+            || self.traces.earlier > 0
+        {
+            bytes.extend(encode(&(despite, deposits, &self.traces.known, self.traces.earlier)));
         }
         let is_new = self.logged.replace(bytes.clone()).as_ref() != Some(&bytes);
         is_new.then_some(Record::Amending(bytes))
@@ -149,11 +169,29 @@ impl Amending {
         let known = self.known.proven();
         self.has_fuel =
             self.coming().is_some_and(|it| Guard::has_reserve_for(view, dearer(&known, it)));
+        if self.traces.is_checked && self.unannounced().is_some() {
+            self.has_news |= self.traces.note(view);
+        }
     }
 
-    pub fn on_fresh_view(&mut self, view: &HeadView) {
+    pub fn on_fresh_view(&mut self, view: &HeadView, is_voter: bool, out: &mut Outbox) {
         let amended = view.head.as_ref().and_then(|head| head.amended.as_ref());
         self.first_seen.get_or_insert(amended.map_or(0, |it| it.manifest.edition()));
+        let has_waited = self.traces.has_waited(view);
+        if is_voter && !self.traces.is_checked {
+            if self.traces.shows_new(view) && !mutant("overlook-a-trace") {
+                self.drop_approval(out);
+            }
+            self.traces.is_checked = has_waited;
+        }
+    }
+
+    /// Its amount, while the ledger has yet to show that the approval is taken back.
+    pub fn wanted_trace(&self, view: &HeadView) -> Option<u64> {
+        let is_wanted = !self.is_approved
+            && self.coming().is_some_and(|it| it.edition() > self.known.proven().edition())
+            && !self.traces.shows_new(view);
+        is_wanted.then(|| self.traces.amount())
     }
 
     pub fn is_approved(&self) -> bool {
@@ -164,13 +202,20 @@ impl Amending {
         self.first_seen.is_some()
     }
 
-    /// The lost records may have taken the approval back. The guard may still need its manifest.
-    pub fn on_data_lost(&mut self, out: &mut Outbox) {
-        if self.unannounced().is_some() && !mutant("trust-a-restored-approval") {
+    /// The guard may still need its manifest.
+    fn drop_approval(&mut self, out: &mut Outbox) {
+        if self.unannounced().is_some() {
             (self.is_approved, self.has_news) = (false, true);
             // Before any round that is fetched, or the next start would see no loss.
             self.log(out);
             out.notify(Notice::ApprovalLost);
+        }
+    }
+
+    /// The lost records may have taken the approval back.
+    pub fn on_data_lost(&mut self, out: &mut Outbox) {
+        if !mutant("trust-a-restored-approval") {
+            self.drop_approval(out);
         }
         // The rounds that it fetches may have taken in their ends.
         self.departure = Departure::default();
@@ -296,6 +341,25 @@ impl Amending {
         })
     }
 
+    /// Call it once all that the member took before its approval has run. After a failure it looks
+    /// once a block.
+    pub fn check_joiners_again(&mut self, tip: u64, state: &SharedState, promised: &Promised) {
+        if let Some(approval) = self.unannounced()
+            && self.joiners_checked.as_ref().is_none_or(|(at, found)| found.is_err() && *at != tip)
+        {
+            self.joiners_checked = Some((tip, self.check_joiners(approval, state, promised)));
+        }
+    }
+
+    fn joiners_obstacle(&self) -> Option<&str> {
+        let is_overridden = self.unannounced()?.despite.contains(&LeaversRisk::Pending);
+        match &self.joiners_checked {
+            _ if is_overridden || mutant("propose-beside-a-rekey") => None,
+            Some((_, found)) => found.as_ref().err().map(String::as_str),
+            None => Some("it waits for the transfers that it took before the approval"),
+        }
+    }
+
     pub fn add_keys(&mut self, keys: NodeKeys) {
         if self.keys.iter().all(|known| known.public() != keys.public()) {
             self.keys.push(keys);
@@ -349,11 +413,13 @@ impl Amending {
     }
 
     /// Why it does not propose what its operator has approved.
-    fn obstacle(&self, approval: &Approval, header: &Header) -> Option<&'static str> {
+    fn obstacle(&self, approval: &Approval, header: &Header) -> Option<&str> {
         let lacks_fuel = !self.has_fuel && !mutant("propose-without-fuel");
         let departure = self.leaves_by(approval).then_some(&self.departure);
         (departure.and_then(|it| it.obstacle(header, approval)))
             .or(lacks_fuel.then_some("the fuel key lacks a final reserve for the new dispute fee"))
+            .or((!self.traces.is_checked).then_some(UNCHECKED))
+            .or(self.joiners_obstacle())
     }
 
     pub fn proposal(&self, header: &Header) -> Option<Box<AmendProposal>> {
@@ -389,8 +455,15 @@ impl Amending {
         if !self.is_leaving(header) {
             self.departure.forget_mark();
         }
+        let is_again =
+            self.approval.as_ref().is_some_and(|it| it.manifest.edition() == manifest.edition());
+        self.traces.earlier = match is_again && !mutant("one-amount-for-all-traces") {
+            true => self.traces.earlier + u64::from(!self.is_approved),
+            false => 0,
+        };
         let approval = Approval { manifest: manifest.alone(), ..approval };
         (self.approval, self.is_approved, self.has_news) = (Some(approval), true, true);
+        (self.traces.is_checked, self.joiners_checked) = (true, None);
         Ok(())
     }
 

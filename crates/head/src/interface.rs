@@ -11,9 +11,10 @@ use headwater_store::Record;
 use crate::config::{LinkId, NodeKeys};
 use crate::incarnation::Incarnation;
 use crate::jobs::{Done, Job};
-use crate::message::Message;
+use crate::message::{Fetch, Found, Message};
 use crate::notice::Notice;
 use crate::request::{Reply, Request, Sender, Ticket};
+use crate::sync::Leaver;
 
 pub enum Event {
     /// A handshake showed that `peer`'s head key is at the other end.
@@ -57,6 +58,12 @@ pub enum Event {
     Tower(Box<TowerReply>),
     /// The connection to the watchtower has failed. The shell keeps trying.
     TowerLost,
+    /// The reply to an [`Effect::AskLeaver`]. A call that failed has found `Nothing`.
+    FromLeaver {
+        link: LinkId,
+        asked: Fetch,
+        found: Found,
+    },
     /// The member's keys under a coming manifest.
     Keys(Box<NodeKeys>),
 }
@@ -108,6 +115,11 @@ pub enum Effect {
     Agreed(Arc<Manifest>),
     /// Whether others could undo what this member saves, so that it must show clients none of it.
     Exposed(bool),
+    /// Call it, send that, and report [`Event::FromLeaver`].
+    AskLeaver {
+        leaver: Box<Leaver>,
+        fetch: Fetch,
+    },
     /// From now on, links are made under this manifest, and members are numbered by it. No link that
     /// was begun before may be reported. A group's leader keeps its incarnation.
     Reseated {

@@ -7,7 +7,7 @@ use headwater_store::Summary;
 
 use self::follower::Follower;
 pub use self::follower::{GroupLog, Logged};
-pub use self::grouped::{GroupNews, Outlook, Tip};
+pub use self::grouped::{GroupNews, Outlook};
 use self::keeper::Keeper;
 use self::voter::Voter;
 use crate::config::{Config, Now};

@@ -109,7 +109,8 @@ impl Report<'_> {
     /// Until the present stall makes this member close.
     fn closes_in_blocks(&self) -> Option<u64> {
         let left = self.countdown.blocks_left(self.ledger, self.out.now_us())?;
-        let will_close = matches!(self.shown_hold(), None | Some(CloseHold::Postponed));
+        let will_close = matches!(self.close_hold(), None | Some(CloseHold::Postponed))
+            && !self.does_close_wait_for_ledger();
         will_close.then(|| left.max(self.countdown.postponed_blocks(self.ledger)))
     }
 
@@ -130,18 +131,15 @@ impl Report<'_> {
         holds.into_iter().find_map(|(applies, hold)| applies.then_some(hold))
     }
 
-    /// Why it may start none for a stall. With no lease it holds nothing, so the stall may be its own.
-    pub fn stall_hold(&self) -> Option<CloseHold> {
-        let is_cut_off = !self.ledger.gets_through(self.out) && !mutant("close-with-no-lease");
-        self.close_hold().or(is_cut_off.then_some(CloseHold::NoLedger))
+    /// With no lease it holds nothing, so a stall may be its own, and is no reason to close.
+    pub fn is_cut_off(&self) -> bool {
+        !self.ledger.can_send_close(self.out) && !mutant("close-with-no-lease")
     }
 
-    /// A lapse of the lease is named only once it holds back a close that is due.
-    fn shown_hold(&self) -> Option<CloseHold> {
-        match self.countdown.blocks_left(self.ledger, self.out.now_us()) {
-            Some(0) => self.stall_hold(),
-            _ => self.close_hold(),
-        }
+    fn does_close_wait_for_ledger(&self) -> bool {
+        self.countdown.blocks_left(self.ledger, self.out.now_us()) == Some(0)
+            && self.close_hold().is_none()
+            && self.is_cut_off()
     }
 
     fn newest_header(&self) -> Option<&Header> {
@@ -414,7 +412,8 @@ impl Report<'_> {
                 Membership::Left => self.leavers_amendment(),
             },
             closed_by: self.closed_by(),
-            close_held_by: self.shown_hold().filter(|_| waits && best.is_some()),
+            close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
+            close_waits_for_ledger: waits && self.does_close_wait_for_ledger(),
             group: None,
         }
     }
@@ -451,6 +450,7 @@ impl Report<'_> {
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
         let has_paid = matches!(view.phase(), Some(LedgerPhase::Settled { .. }));
+        let exit_fuel_lacking = self.duties.exit_fuel_lacking(view, best);
         Some(LedgerStatus {
             height: view.tip.height,
             final_height: view.last_final.height,
@@ -462,11 +462,10 @@ impl Report<'_> {
             has_dispute_reserve: self.has_reserve(),
             needs_fuel: match self.condition() {
                 // A dispute is what the reserve is for.
-                Condition::Closing | Condition::Settled => {
-                    self.duties.check_exit_fuel(self.ledger, best).is_err()
-                }
+                Condition::Closing | Condition::Settled => exit_fuel_lacking > 0,
                 _ => self.duties.needs_fuel(view),
             },
+            exit_fuel_lacking,
             deposits_waiting: self.deposits_waiting().of(Asset::COIN),
             deposits_uncredited: if has_paid { 0 } else { absorbed.saturating_sub(credited) },
             window_blocks_left: match view.phase() {

@@ -238,11 +238,6 @@ pub enum Failure {
     Behind,
     #[error("{0}")]
     Group(String),
-    #[error(
-        "nothing was done: closing and settling cost {needs}, and the fuel key has {has} on the \
-         main ledger. Fund it and try again, or use `headwater exit --fuel-key`"
-    )]
-    NoFuel { has: u64, needs: u64 },
     #[error("nothing was done: {0}")]
     Amendment(String),
     /// Check that `best` has all that was saved, and send [`Request::CloseFrom`].

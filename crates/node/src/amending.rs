@@ -2,6 +2,7 @@
 //! all that the member itself cannot see.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
@@ -16,8 +17,8 @@ use tokio::task::spawn_blocking;
 
 use crate::config::Directory;
 use crate::driver::Inputs;
-use crate::link::{Addresses, Identity, ReleaseCall, connect};
-use crate::{GroupConfig, Setup};
+use crate::link::{Addresses, GuestCondition, Identity, ReleaseCall, connect};
+use crate::{GroupConfig, Setup, TowerConfig};
 
 /// What the node's parts must know of the head's manifests.
 pub struct Membership {
@@ -50,12 +51,6 @@ impl Membership {
         };
         this.list(|_| {});
         Arc::new(this)
-    }
-
-    pub fn learn(&self, found: &Manifest) {
-        if found.includes(&self.manifest.borrow().clone()) {
-            self.set(Arc::new(found.clone()));
-        }
     }
 
     /// Takes the member's own, which may have replaced a proposal that was dropped.
@@ -107,6 +102,12 @@ impl Membership {
         all
     }
 
+    /// Also for a firm that is no member any more.
+    pub fn addresses_of(&self, funds: &PublicKey) -> Vec<String> {
+        let listing = self.listing.lock().expect("a panic aborts the process");
+        listing.1.addresses.get(funds).cloned().unwrap_or_default()
+    }
+
     pub fn set_directory(&self, directory: Directory) {
         self.list(|listing| listing.1 = directory);
     }
@@ -155,9 +156,7 @@ impl Preparer {
         if let Some(tower) = &setup.config.tower
             && next.terms.dispute_fee > present.terms.dispute_fee
         {
-            let status = crate::tower::client_for(tower).await?.status().await?;
-            let fuel = status.fuel_key.context("the watchtower must be upgraded first")?;
-            self.require_reserve(&next, fuel).await.context("the watchtower's fuel key")?;
+            require_towers_reserve(&self.ledger, &next, tower).await?;
         }
         let keys = NodeKeys { head: setup.head_key, fuel: setup.fuel_key };
         let is_listed = |it: &NodeKeys| next.member_of(&it.head.public()).is_some();
@@ -189,31 +188,66 @@ impl Preparer {
         if present.members.iter().any(|card| card.keys.fuel == fuel) {
             return Ok(());
         }
-        self.require_reserve(dearer(present, next), fuel).await.context("the new fuel key")
+        require_reserve(&self.ledger, dearer(present, next), fuel).await.context("the new fuel key")
     }
 
     /// One without its reserve would sign nothing, and the head would stall at the turn.
     async fn require_fuel_of_joiners(&self, present: &Manifest, next: &Manifest) -> Result<()> {
         for (joiner, card) in next.members.iter().enumerate() {
             if present.member_funded_by(&card.keys.funds).is_none() {
-                let reserve = self.require_reserve(dearer(present, next), card.keys.fuel).await;
+                let reserve =
+                    require_reserve(&self.ledger, dearer(present, next), card.keys.fuel).await;
                 reserve.with_context(|| format!("the fuel key of member {joiner}, which joins"))?;
             }
         }
         Ok(())
     }
+}
 
-    async fn require_reserve(&self, next: &Manifest, fuel: PublicKey) -> Result<()> {
-        let query =
-            ViewQuery { head: next.head_id(), fuel, events_after: u64::MAX, known_final: None };
-        let view = self.ledger.view(&query, None).await.context("the main ledger")?;
-        ensure!(
-            headwater_guard::Guard::has_reserve_for(&view, next),
-            "it has no final reserve for the higher of the old and new dispute fees: pay it these entries, and wait 10 blocks: {:?}",
-            headwater_guard::fuel_plan(&next.terms)
-        );
-        Ok(())
-    }
+async fn require_towers_reserve(
+    ledger: &LedgerClient,
+    next: &Manifest,
+    tower: &TowerConfig,
+) -> Result<()> {
+    let status = crate::tower::client_for(tower).await?.status().await.context("the watchtower")?;
+    let fuel = status.fuel_key.context("the watchtower must be upgraded first")?;
+    require_reserve(ledger, next, fuel).await.context("the watchtower's fuel key")
+}
+
+/// A member calls a joiner before it approves. One whose watchtower could not pay for a dispute turns
+/// such calls away, as it would hold nothing at the turn. Once the join is announced, it takes all.
+pub fn joiners_condition(
+    seat: &Manifest,
+    tower: TowerConfig,
+    ledger: LedgerClient,
+) -> GuestCondition {
+    let given = Arc::new((seat.clone(), tower, ledger, AtomicBool::new(false)));
+    Arc::new(move || {
+        let given = given.clone();
+        Box::pin(async move {
+            let (seat, tower, ledger, is_announced) = &*given;
+            if is_announced.load(Relaxed) {
+                return Ok(());
+            }
+            let head = ledger.head(seat.head_id()).await.context("the main ledger")?;
+            if head.is_some_and(|it| it.newest_manifest().includes(seat)) {
+                is_announced.store(true, Relaxed);
+                return Ok(());
+            }
+            require_towers_reserve(ledger, dearer(seat.at(seat.edition() - 1), seat), tower).await
+        })
+    })
+}
+
+async fn require_reserve(ledger: &LedgerClient, next: &Manifest, fuel: PublicKey) -> Result<()> {
+    let query = ViewQuery { head: next.head_id(), fuel, events_after: u64::MAX, known_final: None };
+    let view = ledger.view(&query, None).await.context("the main ledger")?;
+    ensure!(
+        headwater_guard::Guard::has_reserve_for(&view, next),
+        "it has no final reserve for the higher of the old and new dispute fees: pay it these entries, and wait 10 blocks: {:?}",
+        headwater_guard::fuel_plan(&next.terms)
+    );
+    Ok(())
 }
 
 /// A node without both keys would halt at the turn.
@@ -259,7 +293,7 @@ async fn meet_joiners(
             Box::pin(async move { identity.dial(connect(address).await?, joiner).await.map(drop) })
         });
         futures_util::future::select_ok(dials.collect::<Vec<_>>()).await.with_context(|| {
-            format!("member {joiner} joins, so its node must run under that manifest first")
+            format!("member {joiner} joins, so its node must run under that manifest, and be ready")
         })?;
     }
     Ok(())

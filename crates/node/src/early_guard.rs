@@ -25,8 +25,10 @@ pub fn start(folder: Folder, fuel_keys: Vec<SecretKey>, ledger: &LedgerClient) -
             "the data folder is slow to open: until it has, this node only contests and settles"
         );
         let ((found, best), (_, no_window)) = (watch::channel(None), watch::channel(()));
-        let reading = folder.keep_reading(None, &no_window, &found);
+
         let known = headwater_tower::KnownManifest::new((*folder.manifest).clone());
+        let newest = || known.get();
+        let reading = folder.keep_reading(&newest, None, &no_window, &found);
         let guard = |key| guard_alone(&ledger, &known, key, best.clone());
         tokio::join!(reading, join_all(fuel_keys.into_iter().map(guard)));
     };

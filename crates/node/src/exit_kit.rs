@@ -22,7 +22,7 @@ use crate::patience::Patience;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
-/// A kit that cannot be read may be better than the node's. It stays in place for this long, and is
+/// A kit that cannot be read or checked may be better than the node's. It stays in place for this long, and is
 /// then set aside.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -43,6 +43,7 @@ pub struct KitFile {
     membership: Arc<Membership>,
     rank: Option<Rank>,
     unread_since: Option<Instant>,
+    had_errors: bool,
 }
 
 impl KitFile {
@@ -61,7 +62,7 @@ impl KitFile {
         while kit.as_ref().is_err_and(is_folder) && patience.wait(&path, &is_needed) {
             kit = read_kit(&path);
         }
-        let unread_since = kit.is_err().then(Instant::now);
+        let had_errors = kit.is_err();
         let kit = kit.unwrap_or_default();
         anyhow::ensure!(
             kit.as_ref()
@@ -69,14 +70,15 @@ impl KitFile {
             "`data`: {} belongs to another head; give each head its own folder",
             data.display()
         );
-        kit.iter().for_each(|kit| membership.learn(&kit.manifest));
+        let is_unproven = kit.as_ref().is_some_and(|it| !is_proven(it, &membership));
+        let unread_since = (had_errors || is_unproven).then(Instant::now);
         let certificate = kit.map(|kit| kit.certificate);
         let rank = certificate.as_ref().map(Certificate::rank);
-        Ok((Self { path, membership, rank, unread_since }, certificate))
+        Ok((Self { path, membership, rank, unread_since, had_errors }, certificate))
     }
 
     pub fn is_unread(&self) -> bool {
-        self.unread_since.is_some()
+        self.had_errors
     }
 
     /// Refreshes the file until `last` brings the certificate on which the node has stopped.
@@ -106,8 +108,14 @@ impl KitFile {
 
     async fn write(&mut self, certificate: Certificate) -> Result<()> {
         if let Some(since) = self.unread_since {
-            let path = self.path.clone();
-            let read = move || match read_kit(&path) {
+            let (path, membership) = (self.path.clone(), self.membership.clone());
+            let require_proven = move |kit: Option<ExitKit>| {
+                let is_proven = kit.as_ref().is_none_or(|it| is_proven(it, &membership));
+                is_proven
+                    .then_some(kit)
+                    .context("the main ledger has not shown the manifest of the kit there")
+            };
+            let read = move || match read_kit(&path).and_then(require_proven) {
                 Err(_) if since.elapsed() >= UNREAD_PATIENCE => {
                     let aside = path.with_file_name(UNREAD_KIT_FILE);
                     make_way(&aside, || read_json::<ExitKit>(&aside).is_ok())?;
@@ -127,6 +135,11 @@ impl KitFile {
         }
         Ok(())
     }
+}
+
+/// Anyone can write a kit under a later manifest.
+fn is_proven(kit: &ExitKit, membership: &Membership) -> bool {
+    membership.manifest.borrow().with_hash(kit.certificate.header.manifest_hash()).is_some()
 }
 
 /// None if it is missing or damaged. An error says nothing of what it has.

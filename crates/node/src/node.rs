@@ -164,8 +164,9 @@ async fn start(
         let (config, membership, inputs) = (config.clone(), membership.clone(), inputs.clone());
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
+            let manifest = membership.manifest.borrow().clone();
             let (kit_file, certificate) = KitFile::open(&config.data, membership, is_needed)?;
-            anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
+            anyhow::Ok((kit_file, storage::open(&config, &manifest, certificate, inputs)?))
         }
     });
     let (kit_file, stored) = crate::opening::explain_wait(&server, opening).await??;
@@ -191,8 +192,16 @@ async fn start(
 
     let now = clock::now();
     let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
+    let has_turned =
+        stored.summary.best.as_ref().is_some_and(|it| it.header.edition() >= seat.edition());
+    let joins =
+        !has_turned && seat.at(seat.edition().saturating_sub(1)).member_funded_by(&funds).is_none();
+    let joiners_tower = config.tower.clone().filter(|_| joins);
     let identity = Identity::new(Arc::new(seat.clone()), member, head_key.clone(), incarnation)?
-        .following(membership.agreed.subscribe());
+        .following(membership.agreed.subscribe())
+        .taking_guests_on(
+            joiners_tower.map(|it| crate::amending::joiners_condition(&seat, it, ledger.clone())),
+        );
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
         tuning.relay_above_bytes_per_s = 0;
@@ -265,7 +274,13 @@ async fn start(
     let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
     let saves = links_in_group.is_some().then_some(saves);
     let window = watch::Sender::new(());
-    ledger_thread().spawn(folder.read_during(window.subscribe(), had_errors, inputs.clone()));
+    let known = membership.manifest.subscribe();
+    ledger_thread().spawn(folder.read_during(
+        known,
+        window.subscribe(),
+        had_errors,
+        inputs.clone(),
+    ));
     let following =
         ledger_thread().spawn(ledger::follow(polls, lease_file, saves, window, inputs.clone()));
     if let Some(tower) = tower {

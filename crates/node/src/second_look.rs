@@ -32,6 +32,7 @@ impl Folder {
     /// Any of them may hang, and then takes one thread and holds up no other.
     pub async fn keep_reading(
         &self,
+        known: &impl Fn() -> Arc<Manifest>,
         until: Option<Instant>,
         window: &watch::Receiver<()>,
         found: &watch::Sender<Best>,
@@ -43,9 +44,9 @@ impl Folder {
             async move {
                 while until.is_none_or(|end| Instant::now() < end) || window.changed().await.is_ok()
                 {
-                    let (folder, found) = (self.clone(), found.clone());
+                    let (folder, known, found) = (self.clone(), known(), found.clone());
                     let turn = timeout(TURN_PATIENCE, turn.lock()).await;
-                    let _ = spawn_blocking(move || folder.read(kit, &found)).await;
+                    let _ = spawn_blocking(move || folder.read(kit, &known, &found)).await;
                     drop(turn);
                     sleep(PAUSE).await;
                 }
@@ -54,8 +55,8 @@ impl Folder {
         tokio::join!(follow(None), follow(Some(KIT_FILE)), follow(Some(UNREAD_KIT_FILE)));
     }
 
-    /// Adds the certificate of this kit, or else the log's best.
-    fn read(&self, kit: Option<&str>, found: &watch::Sender<Best>) {
+    /// Adds the certificate of this kit, if its manifest is `known`, or else the log's best.
+    fn read(&self, kit: Option<&str>, known: &Manifest, found: &watch::Sender<Best>) {
         let add = |read: &Arc<Certificate>| {
             found.send_modify(|best| {
                 *best = best.take().filter(|it| it.outranks(Some(read))).or(Some(read.clone()))
@@ -63,16 +64,23 @@ impl Folder {
         };
         let Some(name) = kit else { return drop(read_log(&self.data, &self.manifest, add)) };
         if let Ok(kit) = ExitKit::read(&self.data.join(name))
-            && kit.manifest.head_id() == self.manifest.head_id()
+            && known.with_hash(kit.certificate.header.manifest_hash()).is_some()
         {
             add(&kit.certificate.into());
         }
     }
 
     /// `window` changes at each view that shows one running.
-    pub async fn read_during(self, window: watch::Receiver<()>, had_errors: bool, inputs: Inputs) {
+    pub async fn read_during(
+        self,
+        known: watch::Receiver<Arc<Manifest>>,
+        window: watch::Receiver<()>,
+        had_errors: bool,
+        inputs: Inputs,
+    ) {
         let until = Instant::now() + if had_errors { LOOKING } else { Duration::ZERO };
         let (found, mut best) = watch::channel(None);
+        let known = move || known.borrow().clone();
         let pass_on = async {
             while best.changed().await.is_ok() {
                 let Some(best) = best.borrow_and_update().clone() else { continue };
@@ -80,7 +88,7 @@ impl Folder {
             }
         };
         tokio::select! {
-            () = self.keep_reading(Some(until), &window, &found) => {}
+            () = self.keep_reading(&known, Some(until), &window, &found) => {}
             () = pass_on => {}
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_files::{Found, Readers, make_way, read_json, replace};
-use headwater_format::{Certificate, HeadId};
+use headwater_format::{Certificate, HeadId, Manifest};
 use headwater_head::Event;
 use headwater_store::{Database, Log, ReadOnlyDisk, Summary, read_log_alone};
 
@@ -28,14 +28,18 @@ pub struct Stored {
 /// guard its money.
 pub fn open(
     config: &Config,
-    head: HeadId,
+    manifest: &Manifest,
     kit_certificate: Option<Certificate>,
     inputs: Inputs,
 ) -> Result<Stored> {
-    let (mut log, db, mut summary) = open_store(config, head).context("`data`")?;
+    let (mut log, db, mut summary) = open_store(config, manifest.head_id()).context("`data`")?;
     headwater_head::note_undecodable(&mut summary);
     if let Some(certificate) = kit_certificate.filter(|kit| kit.outranks(summary.best.as_deref())) {
-        summary.best = Some(Arc::new(certificate));
+        match manifest.with_hash(certificate.header.manifest_hash()) {
+            Some(_) => summary.best = Some(Arc::new(certificate)),
+            // The member takes it once its log or the ledger shows that manifest.
+            None => _ = inputs.blocking_send(Event::FoundOnDisk(Arc::new(certificate)).into()),
+        }
     }
     let history = history::spawn(&db, &config.history)?;
     // What the start has read may not be durable yet, so the member must hear this before it signs.

@@ -1,6 +1,7 @@
 //! What all routes share, and their ways to reach the member.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use headwater_api::{ApiError, ErrorCode, Status, name_of};
@@ -42,6 +43,8 @@ pub struct App {
     pub gauge: Gauge,
     pub set_keys: SetKeys,
     pub subscriptions: Subscriptions,
+    /// The last snapshot that a firm which has left vouches for. It is 0 for any other.
+    pub shown_while_exposed: AtomicU64,
     pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
@@ -63,6 +66,7 @@ impl App {
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),
             set_keys: SetKeys::default(),
+            shown_while_exposed: AtomicU64::new(0),
             stopping: watch::Sender::new(false),
         }
     }
@@ -90,7 +94,8 @@ impl App {
     }
 
     pub fn saved(&self) -> u64 {
-        *self.backend.saved.borrow()
+        let saved = *self.backend.saved.borrow();
+        if self.is_exposed() { saved.min(self.shown_while_exposed.load(Relaxed)) } else { saved }
     }
 
     /// Returns once a snapshot above `number` is saved, `wait` is over, or the node stops.
@@ -128,7 +133,7 @@ impl App {
         match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, self))? {
             None => Err(Problem::stopping()),
             Some(Reply::Failed(failure)) => Err(failed(failure, self)),
-            Some(reply) => pick(reply).ok_or_else(|| {
+            Some(reply) => pick(self.shown(reply)?).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
         }
@@ -148,6 +153,7 @@ impl App {
     }
 
     pub async fn barrier(&self) -> Result<u64> {
+        self.require_unexposed()?;
         self.read(Request::Barrier, |snapshot, _| Some(snapshot)).await
     }
 
@@ -239,7 +245,6 @@ fn failed(failure: Failure, app: &App) -> Problem {
         Failure::Behind | Failure::InDoubt => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_)
         | Failure::Amendment(_)
-        | Failure::NoFuel { .. }
         | Failure::SnapshotTooOld { .. }
         | Failure::HasLeft => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),

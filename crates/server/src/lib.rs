@@ -8,6 +8,7 @@ mod backend;
 mod budget;
 mod credit;
 mod descent;
+mod exposure;
 mod gauge;
 mod history;
 mod limited;

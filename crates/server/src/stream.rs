@@ -261,7 +261,10 @@ async fn send_snapshots(app: &App, follow: Follow, frames: &mpsc::Sender<Message
 async fn pass_barrier(app: &App) -> Result<u64> {
     loop {
         match app.barrier().await {
-            Err(Problem(error)) if matches!(error.code, ErrorCode::Stalled | ErrorCode::Busy) => {
+            Err(Problem(error))
+                if matches!(error.code, ErrorCode::Stalled | ErrorCode::Busy)
+                    || app.is_exposed() =>
+            {
                 sleep(FOLLOW_RETRY).await;
             }
             passed => return passed,

@@ -100,6 +100,7 @@ impl World {
             Effect::Manifest { .. }
             | Effect::Agreed(_)
             | Effect::Exposed(_)
+            | Effect::AskLeaver { .. }
             | Effect::Reseated { .. } => {}
             Effect::Follow(query) => {
                 process.poll = Some((query, now));

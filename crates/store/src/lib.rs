@@ -21,6 +21,7 @@ mod log;
 mod movement;
 mod payees;
 mod payments;
+mod pending;
 mod record;
 mod recover;
 mod rest;

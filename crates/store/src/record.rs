@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
+use crate::pending::PendingChunks;
 use crate::{Chosen, Skipped, lean_round};
 
 /// Stored by position, so new kinds go last.
@@ -130,7 +131,7 @@ pub struct Summary {
     /// Certificate 0, which opens the head again if a rollback erases its opening.
     pub first: Option<Arc<Certificate>>,
     pub holds: Vec<Hold>,
-    pub pending: Vec<Chunk>,
+    pub pending: PendingChunks,
     pub closing: bool,
     pub ending: bool,
     /// The newest `Group` record. Release 0.4 lacked this and the next, so they are stored last.
@@ -203,23 +204,19 @@ impl Summary {
                 if *replaces {
                     self.pending.clear();
                 }
-                self.pending.extend_from_slice(chunks);
+                self.pending.extend(chunks.iter().cloned());
                 if self.refusable.is_none() {
                     self.pending_after = (!replaces).then(|| self.saved());
                 }
             }
             Record::Ended(hashes) => {
                 for hash in hashes {
-                    if let Some(at) = self.pending.iter().position(|it| it.hash() == *hash) {
-                        self.pending.remove(at);
-                    }
+                    self.pending.end(*hash);
                     self.refusable
                         .as_mut()
                         .and_then(|all| all.extract_if(.., |it| it == hash).next());
                 }
-                self.pending_at.retain(|at| {
-                    !hashes.contains(&at.0) || self.pending.iter().any(|it| it.hash() == at.0)
-                });
+                self.pending_at.retain(|at| self.pending.has(at.0) || !hashes.contains(&at.0));
             }
             Record::Stall(stall) => self.stall.clone_from(stall),
             Record::Skipped { replaces: true, transfers } => self.skipped = transfers.clone(),

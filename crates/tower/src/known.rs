@@ -18,7 +18,7 @@ impl KnownManifest {
         self.0.borrow().newest().clone()
     }
 
-    /// Anyone can write a later manifest, so it must come from the ledger or the process's own disk.
+    /// Anyone can write a later manifest, so it must come from the ledger or a verified certificate.
     pub fn learn(&self, found: &Manifest) {
         self.0.send_if_modified(|known| known.give(found));
     }

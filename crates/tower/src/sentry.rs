@@ -152,10 +152,19 @@ impl Sentry {
         stored
     }
 
-    pub fn take_up(&self, kit: ExitKit) {
-        self.manifest.learn(&kit.manifest);
-        let is_own = self.manifest.get().includes(&kit.manifest);
-        self.raise(is_own.then(|| kit.certificate.into()).as_ref());
+    /// Returns false while neither the ledger nor the vault shows its manifest, which anyone can write.
+    pub fn take_up(&self, ExitKit { manifest, certificate }: ExitKit) -> bool {
+        let named = self.best.borrow().as_ref().map(|best| best.header.manifest_hash());
+        if let Some(proven) = named.and_then(|hash| manifest.with_hash(hash)) {
+            self.manifest.learn(&manifest.through(proven.edition()));
+        }
+        let is_own = self.manifest.get().with_hash(certificate.header.manifest_hash()).is_some();
+        self.raise(is_own.then(|| certificate.into()).as_ref());
+        is_own
+    }
+
+    pub fn has_recent_view(&self) -> bool {
+        self.ledger.borrow().as_ref().is_some_and(|seen| seen.lookout.lease(now()).is_ok())
     }
 
     fn raise(&self, found: Option<&Arc<Certificate>>) {

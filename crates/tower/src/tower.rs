@@ -148,7 +148,7 @@ async fn keep_folder_current(sentry: &Arc<Sentry>, kit: &KitFile) {
 async fn take_up_kit(sentry: &Arc<Sentry>, kit_path: &Path) {
     loop {
         let (sentry, path) = (sentry.clone(), kit_path.to_owned());
-        if let Ok(Ok(())) =
+        if let Ok(Ok(true)) =
             spawn_blocking(move || ExitKit::read(&path).map(|it| sentry.take_up(it))).await
         {
             return;
@@ -169,7 +169,10 @@ async fn write_kit(sentry: &Arc<Sentry>, file: &KitFile) -> Result<()> {
         if best_number(&sentry) == best_at_start {
             let is_there = |it: &io::Error| it.kind() != io::ErrorKind::NotFound;
             match ExitKit::read(&path) {
-                Ok(kit) => sentry.take_up(kit),
+                Ok(kit) => anyhow::ensure!(
+                    sentry.take_up(kit) || sentry.has_recent_view(),
+                    "its kit is kept until the main ledger shows whether the head has that manifest"
+                ),
                 Err(error) if error.downcast_ref().is_some_and(is_there) => {
                     return Err(
                         error.context("its kit is kept, as it may be better than the vault")

@@ -83,7 +83,9 @@ impl Folder {
         let path = self.path.join(KIT_FILE);
         let Ok(kit) = ExitKit::read(&path) else { return Ok(None) };
         ensure!(kit.manifest.head_id() == manifest.head_id(), of_another_head(&path));
-        Ok(Some(kit.certificate.into()))
+        // Anyone can write a kit under a later manifest.
+        let is_proven = manifest.with_hash(kit.certificate.header.manifest_hash()).is_some();
+        Ok(is_proven.then(|| kit.certificate.into()))
     }
 }
 

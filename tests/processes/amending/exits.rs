@@ -74,6 +74,34 @@ async fn nobody_approves_a_joiner_that_could_not_pay_for_a_dispute() {
 }
 
 #[tokio::test]
+async fn nobody_approves_a_joiner_whose_watchtower_could_not_pay_for_a_dispute() {
+    let net = Net::funded(spec(2)).await;
+    let Joiner { folder, process, client, approve, _ports, .. } = joiner(&net, "").await;
+    let spare = Plan::new(spec(2)).unwrap();
+    let (listen, at_folder) = (spare.member(member(0)).peer_address(), folder.display());
+    run(&folder, "keygen tower.key");
+    let watch = format!(
+        "watch --manifest {at_folder}/manifest.json {} --listen {listen} --data {at_folder}/tower \
+         --fuel-key {at_folder}/tower.key --token-file {at_folder}/admin.token",
+        ledger(&net)
+    );
+    let tower = background(&Vec::from_iter(watch.split_whitespace()), &folder.join("tower.log"));
+    let settings = std::fs::read_to_string(folder.join("node.toml")).unwrap();
+    let listed = format!("[tower]\nurl = 'http://{listen}'\ntoken_file = 'admin.token'\n");
+    std::fs::write(folder.join("node.toml"), settings + &listed).unwrap();
+    process.kill();
+    process.start().unwrap();
+    wait_for(Some(&process), || async { Ok(client.status().await?) }).await.unwrap();
+    let listens = || async { Ok(tokio::net::TcpStream::connect(&listen).await?) };
+    wait_for(Some(&tower), listens).await.unwrap();
+
+    assert_refused(at(&net, 0, &approve), "watchtower's fuel key");
+    fuel(&net, &folder.join("tower.key")).await;
+    at(&net, 1, &approve).unwrap();
+    finish(&net, &approve, 0, 1).await;
+}
+
+#[tokio::test]
 async fn a_new_fuel_key_needs_a_reserve_for_the_old_fee_too() {
     let net = Net::funded(spec(2)).await;
     let folder = net.folder(member(1));

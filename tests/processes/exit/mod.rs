@@ -237,7 +237,8 @@ async fn an_exit_uses_the_data_beside_a_kit_that_lags() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
+async fn an_order_with_no_fuel_is_kept_across_a_restart_and_carried_out_once_it_has_some()
+-> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;
     let (plan, ledger) = (stage.devnet.plan().member(HONEST), stage.devnet.ledger_client());
     let fuel = read_key(&stage.devnet.folder(HONEST).join("fuel.key"))?;
@@ -248,14 +249,16 @@ async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
     stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel == 0).await;
 
     let close = format!("close --yes --url {} --token-file token", plan.api_url());
-    assert_fails(&stage.devnet.folder(HONEST), &close, "the fuel key has 0");
+    assert_fails(&stage.devnet.folder(HONEST), &close, "the fuel key lacks");
     let status = stage.devnet.client(HONEST)?.status().await?.member;
-    assert_ne!(status.condition, Condition::Closing);
+    assert_eq!(status.condition, Condition::Closing);
+    let lacking = status.ledger.unwrap().exit_fuel_lacking;
+    assert_eq!(lacking, 2 * stage.devnet.plan().spec.terms.dispute_fee);
+    stage.kill_nodes();
+    stage.devnet.member(HONEST).start()?;
 
     let address = Address::owner_only(fuel.public());
-    stage.devnet.ledger_admin()?.faucet(&[Entry::new(fee, address)]).await?;
-    stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel > 0).await;
-    run(&stage.devnet.folder(HONEST), &close);
+    stage.devnet.ledger_admin()?.faucet(&[Entry::new(lacking, address)]).await?;
     stage.wait_for_dispute(0).await
 }
 

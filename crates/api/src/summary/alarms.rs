@@ -37,12 +37,16 @@ impl NodeStatus {
         if self.lacks_leader() {
             add(Tone::Bad, "the group has no leader", "Two of its nodes must reach each other.");
         }
-        if status.ledger.as_ref().is_some_and(|ledger| ledger.needs_fuel) {
+        if let Some(ledger) = status.ledger.as_ref().filter(|ledger| ledger.needs_fuel) {
+            let lack = match ledger.exit_fuel_lacking {
+                0 => String::new(),
+                lacking => format!(" It lacks {lacking} for closing and settling."),
+            };
             let at = self.fuel_address.map(|it| format!(", at {it}")).unwrap_or_default();
             add(
                 Tone::Bad,
                 "fuel is low",
-                &format!("Pay this member's fuel key on the main ledger{at}."),
+                &format!("Pay this member's fuel key on the main ledger{at}.{lack}"),
             );
         }
         if self.shares_fuel_key && !self.has_paid() {

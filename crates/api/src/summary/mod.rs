@@ -256,8 +256,10 @@ impl NodeStatus {
         let asides = [
             self.who_is_last().filter(|_| is_slowed && status.condition == Condition::Saving),
             obstacle.map(|obstacle| format!("This member is held up: {obstacle}.")),
-            (status.close_held_by.filter(|hold| *hold != crate::CloseHold::Loading))
-                .map(|hold| format!("This member starts no close by itself: {hold}.")),
+            (status
+                .why_no_close()
+                .filter(|_| status.close_held_by != Some(crate::CloseHold::Loading)))
+            .map(|hold| format!("This member starts no close by itself: {hold}.")),
             self.close_in_words(),
             self.amendment_in_words(),
             self.upgrade_in_words(),

@@ -79,7 +79,8 @@ impl Replica {
             self.copying.joining = Some(term);
             let (reach, best) = (content.reach(), content.facts().best.clone());
             let pending = &content.facts().pending;
-            let has = self.copying.pieces.get_or_insert_with(|| Pieces::new(pending)).names();
+            let has =
+                self.copying.pieces.get_or_insert_with(|| Pieces::new(&pending.to_vec())).names();
             self.mates.send(leader, Body::Join { term, reach, best, has }, &mut self.out);
         }
     }

@@ -33,6 +33,16 @@ impl Replica {
         }
     }
 
+    /// A mate with no trouble takes over from a leader that lacks the ledger. Any other can still
+    /// count the blocks for it, and send its close.
+    pub(super) fn borrow_mates_tip(&mut self) {
+        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        let tips = healths.filter(|it| it.trouble.is_some()).filter_map(|it| it.tip);
+        let is_needed =
+            !self.member.outlook().gets_through && !mutant("count-only-the-leaders-lease");
+        self.tell(GroupNews::MatesTip(tips.max_by_key(|it| it.height).filter(|_| is_needed)));
+    }
+
     /// Followers whose disks hang keep a leader in office, and let it commit nothing. If one has stood
     /// by its term since it decided, no other leader had saved or postponed anything by then.
     pub(super) fn close_if_long_uncommitted(&mut self) {

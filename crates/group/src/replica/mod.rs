@@ -173,6 +173,7 @@ impl Replica {
         self.feed_member();
         self.promote_if_ready();
         self.share_hearing();
+        self.borrow_mates_tip();
         self.close_if_long_uncommitted();
         self.step_down_if_blind();
         self.close_if_long_leaderless();

@@ -79,6 +79,7 @@ impl Head {
         let (member, pages) = (&mut self.members[member], &self.pages);
         member.closing |= view.shows_close();
         let knows = Knowledge {
+            wanted_trace: None,
             list: &|_| None,
             best: Some(&self.best),
             own: Some(member.own.as_ref().unwrap_or(&self.best)),

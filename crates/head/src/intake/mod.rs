@@ -69,6 +69,8 @@ struct Intake {
     verdicts: Verdicts,
     /// The funds keys of the firms that are about to join.
     joiners: Vec<PublicKey>,
+    /// How many transfers had entered the lane before it knew them.
+    entered_before_joiners: u64,
 }
 
 impl Intake {
@@ -84,6 +86,7 @@ impl Intake {
             verdicts: Verdicts::new(logged.promised().clone()),
             logged,
             joiners: Vec::new(),
+            entered_before_joiners: 0,
             identity,
         }
     }
@@ -164,9 +167,6 @@ impl Intake {
         let (mut candidates, mut replies) = (self.queue.release(), Replies::default());
         candidates.retain(|it| {
             match it.checked.fault().map(Answer::for_invalid) {
-                None if joiners::rekeyed_by(&it.checked, &self.joiners).is_some() => {
-                    self.refuse(it.submission(), Refusal::Amending, &mut replies)
-                }
                 None if !it.checked.needs_version_3() || evidence.is_upgraded => return true,
                 None if evidence.is_state_current => {
                     self.refuse(it.submission(), Refusal::Upgrading, &mut replies)
@@ -206,6 +206,10 @@ impl Intake {
                 self.resends.prefetch(&coming.checked);
             }
             if self.join(&candidate, out) {
+                continue;
+            }
+            if joiners::rekeyed_by(&candidate.checked, &self.joiners).is_some() {
+                self.refuse(candidate.submission(), Refusal::Amending, replies);
                 continue;
             }
             let (entered, height) = (in_lane + passed.len() as u64, evidence.final_height);

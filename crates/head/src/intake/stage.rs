@@ -57,7 +57,7 @@ impl Mail {
 
     /// The others change no answer until a round is saved, which brings a turn anyway.
     fn needs_turn(&self) -> bool {
-        !matches!(self, Self::Sealed { .. } | Self::Executed(_) | Self::Joiners(_))
+        !matches!(self, Self::Sealed { .. } | Self::Executed(_))
     }
 }
 
@@ -110,7 +110,10 @@ impl Turn {
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
                 Mail::LaneCleared => intake.offer_again(),
                 Mail::Reseated { me } => intake.screen.reseat(me),
-                Mail::Joiners(joiners) => intake.joiners = joiners,
+                Mail::Joiners(joiners) => {
+                    intake.joiners = joiners;
+                    intake.entered_before_joiners = intake.outcomes.entered();
+                }
             }
         }
         intake.logged.makers.follow(self.uncertified, intake.outcomes.ended());
@@ -142,6 +145,8 @@ pub(crate) struct IntakeStage {
     is_turn_needed: bool,
     waiting: Waiting,
     last_progress: Option<Progress>,
+    joiners: Vec<PublicKey>,
+    is_lane_clear_of_joiners: bool,
     promised: Promised,
     /// The places in the log of the intake's records that it does not know to be durable.
     unsynced: VecDeque<LogPosition>,
@@ -160,6 +165,8 @@ impl IntakeStage {
             is_turn_needed: true,
             waiting: Waiting { transfers: intake.open_transfers(), ..Waiting::default() },
             last_progress: None,
+            joiners: Vec::new(),
+            is_lane_clear_of_joiners: true,
             promised: intake.logged.promised().clone(),
             unsynced: VecDeque::new(),
             synced: 0,
@@ -182,6 +189,19 @@ impl IntakeStage {
 
     pub fn promised(&self) -> &Promised {
         &self.promised
+    }
+
+    /// From now on it takes no transfer that replaces a key of these firms.
+    pub fn expect_joiners(&mut self, joiners: Vec<PublicKey>) {
+        if self.joiners != joiners {
+            (self.is_lane_clear_of_joiners, self.joiners) = (false, joiners.clone());
+            self.post(Mail::Joiners(joiners));
+        }
+    }
+
+    /// Whether all transfers that it took before that are in saved rounds.
+    pub fn is_lane_clear_of_joiners(&self) -> bool {
+        self.is_lane_clear_of_joiners
     }
 
     pub fn on_lane_cleared(&mut self) {
@@ -254,6 +274,9 @@ impl IntakeStage {
     ) {
         let Desk { intake, out: own, .. } =
             &mut **self.desk.insert(taken.downcast().expect("a turn gives the desk back"));
+        self.is_lane_clear_of_joiners = self.joiners.is_empty()
+            || (intake.joiners == self.joiners
+                && intake.outcomes.ended() >= intake.entered_before_joiners);
         // The intake will offer these again, behind the older ones.
         let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
         let chunks = intake.outcomes.take_for_lane();

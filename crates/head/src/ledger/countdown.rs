@@ -147,7 +147,7 @@ impl Countdown {
 
     pub fn postpone(&mut self, blocks: u64, ledger: &LedgerView, out: &mut Outbox) {
         self.postponed = match is_tip_sure(ledger, out) {
-            true => Postponement::To(ledger.tip().saturating_add(blocks)),
+            true => Postponement::To(ledger.groups_tip().saturating_add(blocks)),
             false => Postponement::For(blocks),
         };
         out.append(Record::Postponed(self.postponed));
@@ -168,7 +168,7 @@ impl Countdown {
 
     pub fn postponed_blocks(&self, ledger: &LedgerView) -> u64 {
         match self.postponed {
-            Postponement::To(height) => height.saturating_sub(ledger.tip()),
+            Postponement::To(height) => height.saturating_sub(ledger.groups_tip()),
             Postponement::For(blocks) => blocks,
         }
     }
@@ -200,8 +200,8 @@ impl Countdown {
 
     /// In every role, and before [`Self::advance`].
     pub fn watch_for_outage(&mut self, ledger: &LedgerView, out: &Outbox) {
-        let (outage, tip) = (&mut self.outage, ledger.tip());
-        let is_leased = ledger.gets_through(out);
+        let (outage, tip) = (&mut self.outage, ledger.groups_tip());
+        let is_leased = ledger.can_send_close(out);
         let was_leased = std::mem::replace(&mut outage.is_leased, is_leased);
         self.has_had_lease |= was_leased;
         let last_tip = std::mem::replace(&mut outage.last_tip, tip);
@@ -230,8 +230,8 @@ impl Countdown {
 
     pub fn advance(&mut self, work: Work, ledger: &LedgerView, out: &mut Outbox) {
         let now_us = out.now_us();
-        let last_tip = std::mem::replace(&mut self.last_tip, ledger.tip());
-        let has_new_block = last_tip != ledger.tip();
+        let last_tip = std::mem::replace(&mut self.last_tip, ledger.groups_tip());
+        let has_new_block = last_tip != ledger.groups_tip();
         self.spared_blocks -= u64::from(has_new_block && work.is_loaded).min(self.spared_blocks);
         let most_blocks = if self.has_had_lease { u64::MAX } else { 1 };
         if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {
@@ -245,7 +245,7 @@ impl Countdown {
                 },
                 began_us: now_us,
                 counted_us: now_us,
-                tip: ledger.tip(),
+                tip: ledger.groups_tip(),
                 is_counting_blocks: has_new_block,
                 trial: Trial::None,
             })
@@ -295,9 +295,9 @@ impl Countdown {
     pub fn blocks_left(&self, ledger: &LedgerView, now_us: u64) -> Option<u64> {
         let spared_us =
             self.spared_until_us.max(self.outage.spared_until_us).saturating_sub(now_us);
-        let spared = (spared_us.div_ceil(ledger.block_us()?.max(1)))
+        let spared = (spared_us.div_ceil(ledger.groups_block_us()?.max(1)))
             .max(self.spared_blocks)
-            .max(self.outage.spared_to_height.saturating_sub(ledger.tip()));
+            .max(self.outage.spared_to_height.saturating_sub(ledger.groups_tip()));
         let stall = &self.count.as_ref()?.stall;
         let most_spared = most_spared_blocks(ledger).saturating_sub(stall.overdue_blocks);
         Some(self.left_of(stall, ledger)?.max(spared.min(most_spared)))
@@ -315,20 +315,21 @@ impl Countdown {
 
     fn left_of(&self, stall: &Stall, ledger: &LedgerView) -> Option<u64> {
         // A burst of blocks is not a stall, so half as many block times must have passed too.
-        let block_times = stall.time_us / ledger.block_us()?.max(1);
+        let block_times = stall.time_us / ledger.groups_block_us()?.max(1);
         let by_clock = (self.limit_blocks / 2).saturating_sub(block_times);
         Some(self.limit_blocks.saturating_sub(stall.blocks).max(by_clock))
     }
 }
 
 fn most_spared_blocks(ledger: &LedgerView) -> u64 {
-    let absent_blocks = ledger.block_us().map_or(0, |block_us| ABSENT_US.div_ceil(block_us.max(1)));
+    let absent_blocks =
+        ledger.groups_block_us().map_or(0, |block_us| ABSENT_US.div_ceil(block_us.max(1)));
     SPARED_STARTS * absent_blocks.max(LEASE_BLOCKS)
 }
 
 /// A first view may be of any age.
 fn is_tip_sure(ledger: &LedgerView, out: &Outbox) -> bool {
-    ledger.is_current(out) && ledger.is_leased(out)
+    (ledger.is_current(out) && ledger.is_leased(out)) || ledger.mates_tip.is_some()
 }
 
 impl Count {
@@ -347,14 +348,14 @@ impl Count {
     fn advance(&mut self, is_counted: bool, ledger: &LedgerView, most_blocks: u64, now_us: u64) {
         let gap_us = now_us.saturating_sub(std::mem::replace(&mut self.counted_us, now_us));
         // A leader logs its count once a block, so the next may find it that old.
-        let block_us = ledger.block_us().unwrap_or(0);
+        let block_us = ledger.groups_block_us().unwrap_or(0);
         match is_counted && gap_us <= block_us.saturating_mul(2).saturating_add(ABSENT_US) {
             true => self.stall.time_us += gap_us,
-            false => (self.tip, self.is_counting_blocks) = (ledger.tip(), false),
+            false => (self.tip, self.is_counting_blocks) = (ledger.groups_tip(), false),
         }
-        if let Some(new @ 1..) = ledger.tip().checked_sub(self.tip) {
+        if let Some(new @ 1..) = ledger.groups_tip().checked_sub(self.tip) {
             self.stall.blocks += if self.is_counting_blocks { new.min(most_blocks) } else { 0 };
-            (self.tip, self.is_counting_blocks) = (ledger.tip(), true);
+            (self.tip, self.is_counting_blocks) = (ledger.groups_tip(), true);
             self.stall.height = self.tip;
         }
     }

@@ -17,7 +17,7 @@ use crate::config::NodeKeys;
 use crate::interface::Effect;
 use crate::notice::CloseReason;
 use crate::outbox::Outbox;
-use crate::request::Failure;
+
 use crate::timing::CLOSE_GRACE_US;
 
 enum Close {
@@ -104,18 +104,10 @@ impl Duties {
         self.guard.needs_fuel(view)
     }
 
-    /// An operator must not be told that the head is closing, if the guard will send nothing.
-    pub fn check_exit_fuel(
-        &self,
-        ledger: &LedgerView,
-        best: Option<&Arc<Certificate>>,
-    ) -> Result<(), Failure> {
-        match ledger.view().map(|view| self.guard.exit_fuel(view, best.map(Arc::as_ref))) {
-            Some(fuel) if !fuel.is_enough() => {
-                Err(Failure::NoFuel { has: fuel.has, needs: fuel.needs })
-            }
-            _ => Ok(()),
-        }
+    /// What the fuel key must get before the guard can close and settle.
+    pub fn exit_fuel_lacking(&self, view: &HeadView, best: Option<&Arc<Certificate>>) -> u64 {
+        let fuel = self.guard.exit_fuel(view, best.map(Arc::as_ref));
+        fuel.needs.saturating_sub(fuel.has)
     }
 
     /// The deposits to propose.

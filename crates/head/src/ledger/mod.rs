@@ -5,6 +5,7 @@ mod countdown;
 mod duties;
 mod view;
 
+pub use self::view::Tip;
 pub(crate) use clock::LedgerClock;
 pub(crate) use countdown::{Countdown, Work};
 pub(crate) use duties::Duties;

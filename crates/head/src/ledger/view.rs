@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
     Certificate, EventKind, HeadEvent, HeadId, HeadView, Header, PublicKey, ViewQuery, pace_ms,
@@ -15,6 +16,13 @@ use headwater_mutants::mutant;
 use super::clock::{LedgerClock, Reckonings};
 use crate::outbox::Outbox;
 use crate::timing::SETTLE_PATIENCE_US;
+
+/// The main ledger's newest block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub height: u64,
+    pub block_us: u64,
+}
 
 pub(crate) struct LedgerView {
     lookout: Lookout,
@@ -27,6 +35,8 @@ pub(crate) struct LedgerView {
     events: VecDeque<(HeadEvent, u64)>,
     /// What the head finally settled on, and since when that is known.
     settled: Option<(Arc<Certificate>, u64)>,
+    /// As a mate sees it that gets through to the ledger, but cannot take over the lead.
+    pub mates_tip: Option<Tip>,
 }
 
 impl LedgerView {
@@ -40,6 +50,7 @@ impl LedgerView {
             final_height,
             events,
             settled,
+            mates_tip: None,
         }
     }
 
@@ -129,6 +140,20 @@ impl LedgerView {
     /// Whether it has a lease with no watchtower's help, which could not send its close.
     pub fn gets_through(&self, out: &Outbox) -> bool {
         self.lookout.lease(out.now()).is_ok()
+    }
+
+    /// By itself, or through another node of its group.
+    pub fn can_send_close(&self, out: &Outbox) -> bool {
+        self.gets_through(out) || self.mates_tip.is_some()
+    }
+
+    /// By which stalls and postponements are counted.
+    pub fn groups_tip(&self) -> u64 {
+        self.tip().max(self.mates_tip.map_or(0, |it| it.height))
+    }
+
+    pub fn groups_block_us(&self) -> Option<u64> {
+        self.block_us().or(self.mates_tip.map(|it| it.block_us))
     }
 
     /// The view, if it is known to be recent and no final event is missing. Offers may still fail.

@@ -72,10 +72,13 @@ impl Keeper {
             (certified, target.number) = (lacking.start - 1, lacking.end - 1);
         }
         let paths = self.paths().filter(|_| last.is_some() || lacking.is_some());
+        let leavers = &self.leavers_to_ask().unwrap_or_default();
         let Self { identity, catch_up, executor, out, .. } = self;
         let candidates = match voter {
-            Some(_) => Candidates { identity, links: Some(&self.links), paths: None, mates: &[] },
-            None => Candidates { identity, links: None, paths, mates: &self.mates },
+            Some(_) => {
+                Candidates { identity, links: Some(&self.links), paths: None, mates: &[], leavers }
+            }
+            None => Candidates { identity, links: None, paths, mates: &self.mates, leavers: &[] },
         };
         catch_up.fetch_missing(target, certified, lacking.is_some(), executor, candidates, out);
     }
@@ -88,7 +91,8 @@ impl Keeper {
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let paths = self.paths();
             let Self { identity, links, mates, out, .. } = self;
-            let candidates = Candidates { identity, links: voter.and(Some(links)), paths, mates };
+            let candidates =
+                Candidates { identity, links: voter.and(Some(links)), paths, mates, leavers: &[] };
             self.filling.advance(has_ended, candidates, out);
         }
     }
@@ -145,6 +149,7 @@ impl Keeper {
                 first: certificates.first(),
                 approved: certificates.approved(),
                 closing: false,
+                wanted_trace: self.ledger.view().and_then(|it| self.amending.wanted_trace(it)),
                 page,
                 list: &|hash| self.executor.list(hash),
             };

@@ -138,7 +138,7 @@ impl Member {
             && !std::mem::replace(&mut follower.knows_pending, true)
             && !mutant("follow-without-the-pending")
         {
-            self.keeper.intake.promised().set_pending(&log.facts().pending);
+            self.keeper.intake.promised().set_pending(&log.facts().pending.to_vec());
         }
         self.keeper.take_best(log.facts());
         false

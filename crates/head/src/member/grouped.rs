@@ -17,6 +17,7 @@ use super::{Member, Role};
 use crate::config::{Config, LinkId, Now};
 use crate::incarnation::Incarnation;
 use crate::intake::IntakeStage;
+use crate::ledger::Tip;
 use crate::links::Links;
 use crate::message::Message;
 use crate::reads::Reads;
@@ -62,13 +63,8 @@ pub enum GroupNews {
     TurnTaken(u64),
     /// While a mate is about to have its turn, a close waits, for a fixed number of blocks at most.
     MateHasTurn(bool),
-}
-
-/// The main ledger's newest block.
-#[derive(Clone, Copy)]
-pub struct Tip {
-    pub height: u64,
-    pub block_us: u64,
+    /// What a mate sees that gets through to the ledger but cannot lead. It would send the close.
+    MatesTip(Option<Tip>),
 }
 
 /// How a member stands, as far as its group cares.
@@ -80,6 +76,8 @@ pub struct Outlook<'a> {
     pub own: Option<&'a Arc<Certificate>>,
     pub history: Option<Held>,
     pub tip: Option<Tip>,
+    /// This node could send a close to the ledger.
+    pub gets_through: bool,
     pub is_closing: bool,
     /// Why it has decided to close, unless it only follows a close on the main ledger.
     pub close_reason: Option<CloseReason>,
@@ -119,7 +117,7 @@ pub struct Outlook<'a> {
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
     pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
-        let summary = Summary { pending: Vec::new(), chosen: None, ..summary };
+        let summary = Summary { pending: Default::default(), chosen: None, ..summary };
         let keeper = Keeper::new(Config { has_tower: false, ..config }, summary, now);
         Self { keeper, role: Role::Follower(Follower::default()) }
     }
@@ -230,6 +228,7 @@ impl Member {
                 keeper.votes.count_as_own(certificate);
             }
             (GroupNews::MateCloses(why), _) => keeper.close(why),
+            (GroupNews::MatesTip(tip), _) => keeper.ledger.mates_tip = tip,
             (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),
             (GroupNews::HasWitness(has_witness), Role::Voter(voter)) => {
                 voter.term.iter_mut().for_each(|term| term.has_witness = has_witness);
@@ -285,6 +284,7 @@ impl Member {
             own: votes.certificates().own(life.is_closing()),
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
+            gets_through: ledger.gets_through(out),
             is_closing: life.is_closing(),
             close_reason: self.keeper.duties.own_reason(),
             has_heard_peers: life.has_heard_peers() && !life.is_fenced(),

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use headwater_format::Certificate;
 use headwater_guard::Guard;
 use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
@@ -61,6 +62,8 @@ pub(super) struct Keeper {
     pub amending: Amending,
     /// That of the round after the best certificate.
     pub edition: u32,
+    /// From its own folder, and of an edition that the ledger has yet to show.
+    pub unchecked_kit: Option<Arc<Certificate>>,
     pub chores_due_us: u64,
 }
 
@@ -109,6 +112,7 @@ impl Keeper {
             ordered_at: Default::default(),
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
             edition: 0,
+            unchecked_kit: None,
             chores_due_us: 0,
             life,
             identity,
@@ -146,6 +150,17 @@ impl Keeper {
         // Each peer with a higher one replies with it.
         let best = self.votes.certificates().best().cloned();
         self.links.broadcast(Message::Certificates(best.into_iter().collect()), &mut self.out);
+    }
+
+    /// The log also has what peers have shown, which must not pass for the member's own.
+    pub fn on_found_on_disk(&mut self, certificate: Arc<Certificate>) {
+        if self.cannot_check(Some(&certificate)) {
+            self.unchecked_kit = Some(certificate).filter(|_| !mutant("forget-an-early-kit"));
+        } else if self.votes.certificates().is_above_best(&certificate)
+            && self.votes.learn(certificate.clone(), &self.life, &self.links, &mut self.out)
+        {
+            self.votes.count_as_own(certificate);
+        }
     }
 
     pub fn halt(&mut self, why: Halt) {

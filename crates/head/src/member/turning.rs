@@ -22,6 +22,7 @@ use crate::message::Message;
 use crate::notice::{Halt, Notice};
 use crate::request::{Failure, Reply, Ticket};
 use crate::stall::OwedProposals;
+use crate::sync::Leaver;
 
 impl Member {
     /// With no amendment, this costs a poll a few comparisons.
@@ -29,6 +30,9 @@ impl Member {
         self.follow_manifest();
         self.keeper.follow_fuel_key();
         let Keeper { amending, executor, intake, ledger, life, out, .. } = &mut self.keeper;
+        if let Some(state) = executor.state().filter(|_| intake.is_lane_clear_of_joiners()) {
+            amending.check_joiners_again(ledger.tip(), state, intake.promised());
+        }
         if let Some(header) = executor.header().filter(|it| amending.is_leaving(it))
             && let Some(view) = ledger.fresh_view(out)
             && life.may_vote()
@@ -63,7 +67,7 @@ impl Member {
             keeper.duties.guard_mut().take_back();
         }
         keeper.edition = edition;
-        keeper.intake.post(Mail::Joiners(keeper.amending.joiners(edition)));
+        keeper.intake.expect_joiners(keeper.amending.joiners(edition));
         if known.edition() == 0 {
             return;
         }
@@ -176,7 +180,7 @@ impl Keeper {
     /// events that its leader's rounds have taken in, and so could not tell when a deposit has ended.
     pub(super) fn on_fresh_view(&mut self, is_voter: bool) {
         let Some(view) = self.ledger.fresh_view(&self.out) else { return };
-        self.amending.on_fresh_view(view);
+        self.amending.on_fresh_view(view, is_voter, &mut self.out);
         if is_voter {
             let best = self.votes.certificates().best().map(|best| &best.header);
             self.amending.watch_deposits(best, view, self.ledger.events(), &mut self.out);
@@ -208,6 +212,21 @@ impl Keeper {
         joiners.expect(next, find, out);
         joiners.show(best, out);
         duties.guard_mut().await_joiners(joiners.is_any_behind());
+    }
+
+    /// None unless it has taken its new seat, and the new members have yet to sign.
+    pub(super) fn leavers_to_ask(&self) -> Option<Vec<Leaver>> {
+        let (edition, seat) =
+            (self.votes.certificates().best()?.header.edition(), &self.identity.manifest);
+        if edition >= seat.edition() || mutant("ask-no-leaver") {
+            return None;
+        }
+        let manifest = Arc::new(seat.through(seat.seating(edition)));
+        let own_key = &self.amending.keys_under(&manifest)?.head;
+        let has_left =
+            |&it: &usize| seat.member_funded_by(&manifest.members[it].keys.funds).is_none();
+        let leaver = |place| Leaver { manifest: manifest.clone(), place, own_key: own_key.clone() };
+        Some((0..manifest.members.len()).filter(has_left).map(leaver).collect())
     }
 
     /// A joiner that has yet to sign anything. It lacks rounds, and has lost none.

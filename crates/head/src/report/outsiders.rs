@@ -56,7 +56,7 @@ impl Report<'_> {
         let is_over = is_final || self.ledger.final_certificate().is_some();
         (!is_over).then(|| AmendmentStatus {
             manifest: self.identity.known.get().at(best.edition_after()).hash(),
-            step: AmendmentStep::Retiring,
+            step: if without.is_some() { AmendmentStep::Retiring } else { AmendmentStep::Turning },
             waiting_for: Vec::new(),
             obstacle: None,
             refuses_transfers: true,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::call_link;
+use super::{Leaver, call_link};
 use crate::config::{Identity, LinkId};
 use crate::interface::Effect;
 use crate::links::Links;
@@ -24,6 +24,7 @@ pub struct Mate {
 pub(crate) enum Source {
     Peer(usize),
     Mate(usize),
+    Leaver(usize),
 }
 
 impl Source {
@@ -31,7 +32,7 @@ impl Source {
     pub(super) fn member(self, identity: &Identity) -> usize {
         match self {
             Self::Peer(peer) => peer,
-            Self::Mate(_) => identity.me,
+            Self::Mate(_) | Self::Leaver(_) => identity.me,
         }
     }
 }
@@ -44,6 +45,7 @@ pub(crate) struct Candidates<'a> {
     /// By bit: the peers that a follower's node could call. None if it is to ask only its mates.
     pub paths: Option<u16>,
     pub mates: &'a [Mate],
+    pub leavers: &'a [Leaver],
 }
 
 impl Candidates<'_> {
@@ -51,7 +53,8 @@ impl Candidates<'_> {
     pub(super) fn all(self) -> impl Iterator<Item = Source> {
         let has_peers = self.links.is_some() || self.paths.is_some();
         let peers = self.identity.peers().filter(move |_| has_peers);
-        peers.map(Source::Peer).chain((0..self.mates.len()).map(Source::Mate))
+        let mates = (0..self.mates.len()).map(Source::Mate);
+        peers.map(Source::Peer).chain(mates).chain((0..self.leavers.len()).map(Source::Leaver))
     }
 
     pub(super) fn link_to(self, source: Source) -> Option<LinkId> {
@@ -59,6 +62,7 @@ impl Candidates<'_> {
             Source::Peer(peer) if let Some(links) = self.links => links.link_to(peer),
             Source::Peer(peer) => (self.paths? >> peer & 1 == 1).then(|| call_link(peer)),
             Source::Mate(mate) => self.mates.get(mate)?.link,
+            Source::Leaver(leaver) => self.leavers.get(leaver).map(Leaver::link),
         }
     }
 
@@ -70,7 +74,7 @@ impl Candidates<'_> {
     fn rank(self, source: Source) -> u8 {
         match source {
             Source::Peer(_) if self.links.is_some() => 0,
-            Source::Peer(_) => u8::MAX,
+            Source::Peer(_) | Source::Leaver(_) => u8::MAX,
             Source::Mate(mate) => self.mates[mate].rank,
         }
     }
@@ -78,7 +82,12 @@ impl Candidates<'_> {
     /// None if `source` has no link.
     pub(super) fn ask(self, source: Source, fetch: Fetch, out: &mut Outbox) -> Option<Asked> {
         let link = self.link_to(source)?;
-        out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch) });
+        out.push(match source {
+            Source::Leaver(leaver) => {
+                Effect::AskLeaver { leaver: Box::new(self.leavers[leaver].clone()), fetch }
+            }
+            _ => Effect::Send { links: vec![link], message: Message::Fetch(fetch) },
+        });
         Some(Asked { source, link, fetch, at_us: out.now_us() })
     }
 }
@@ -171,7 +180,10 @@ mod tests {
         let identity = &Identity::new(&two_members().0);
         let (mate, mut chooser) = (|rank| Mate { link: Some(1), rank }, Chooser::new(identity));
         let choose = |chooser: &mut Chooser, mates: &[Mate]| {
-            chooser.choose(Candidates { identity, links: None, paths: None, mates }, |_| true)
+            chooser.choose(
+                Candidates { identity, links: None, paths: None, mates, leavers: &[] },
+                |_| true,
+            )
         };
         let [first, second] = [0, 1].map(|it| Some(Source::Mate(it)));
         assert_eq!([(); 3].map(|()| choose(&mut chooser, &[mate(0); 2])), [first, second, first]);

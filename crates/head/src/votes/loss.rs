@@ -42,6 +42,10 @@ impl Loss {
     }
 
     pub fn on_caught_up(&mut self, best: u64, out: &mut Outbox) {
+        // A higher one came from former keys, which can sign any number. No header would reach it.
+        if !mutant("owe-a-forged-number") {
+            self.least_to_publish = self.least_to_publish.map(|it| it.min(best + MAX_OPEN_ROUNDS));
+        }
         if self.is_recovering {
             self.on_noticed(best, out);
             self.is_recovering = false;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::BoxFuture;
 use headwater_format::{Claim, Domain, Hash, Manifest, SecretKey, Signature, hash_of};
 use headwater_head::{FIRST_JOINER, Incarnation};
 use tokio::net::TcpStream;
@@ -28,6 +29,9 @@ pub struct Session {
     pub joins: Option<Binding>,
 }
 
+/// Fails if a guest's call is to be turned away. The caller is told why.
+pub type GuestCondition = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 /// Who this process is to its peers.
 #[derive(Clone)]
 pub struct Identity {
@@ -39,6 +43,7 @@ pub struct Identity {
     securer: Securer,
     /// The newest that the head has agreed on, which may bring in others.
     newest: watch::Receiver<Arc<Manifest>>,
+    guest_condition: Option<GuestCondition>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -73,11 +78,24 @@ impl Identity {
     ) -> Result<Self> {
         let (manifest_hash, securer) = (manifest.hash(), Securer::new()?);
         let newest = watch::channel(manifest.clone()).1;
-        Ok(Self { manifest, manifest_hash, member, key, incarnation, securer, newest })
+        Ok(Self {
+            manifest,
+            manifest_hash,
+            member,
+            key,
+            incarnation,
+            securer,
+            newest,
+            guest_condition: None,
+        })
     }
 
     pub fn following(self, newest: watch::Receiver<Arc<Manifest>>) -> Self {
         Self { newest, ..self }
+    }
+
+    pub fn taking_guests_on(self, guest_condition: Option<GuestCondition>) -> Self {
+        Self { guest_condition, ..self }
     }
 
     /// Who this process will be under the agreed manifest, if that brings in the caller.
@@ -137,9 +155,13 @@ impl Identity {
             let hello: Hello = secured.receive().await?;
             let coming = self.for_joiner(&hello.introduction);
             let (own, first) = coming.as_ref().map_or((self, 0), |coming| (coming, FIRST_JOINER));
-            let checked = own.check(hello, &secured.binding);
+            let mut checked = own.check(hello, &secured.binding);
+            let is_guest = checked.as_ref().is_ok_and(|it| it.1.incarnation.term == Some(0));
+            if let Some(condition) = self.guest_condition.as_ref().filter(|_| is_guest) {
+                checked = condition().await.and(checked);
+            }
             let reply = checked.as_ref().map(|(peer, _)| own.hello(*peer, &secured.binding, None));
-            secured.send(&reply.map_err(ToString::to_string)).await?;
+            secured.send(&reply.map_err(|why| format!("{why:#}"))).await?;
             let (peer, Introduction { incarnation, joins, .. }) = checked?;
             Ok(Session {
                 stream: secured.stream,

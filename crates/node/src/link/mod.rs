@@ -6,6 +6,7 @@ mod ends;
 mod ends_tests;
 mod frame;
 mod handshake;
+mod leavers;
 mod mesh;
 mod packing;
 mod parties;
@@ -21,7 +22,7 @@ mod wire;
 
 pub use ends::{Link, Loan, Remote};
 pub use frame::frame;
-pub use handshake::Identity;
+pub use handshake::{GuestCondition, Identity};
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use parties::{Beside, Contact, Parties, Proven, Turn};
 pub use peers::Peers;

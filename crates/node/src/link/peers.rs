@@ -8,7 +8,9 @@ use futures_util::future::select_ok;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Manifest, SecretKey};
 use headwater_group::Event;
-use headwater_head::{CALL_US, Incarnation, LinkId, MAX_MESSAGE_BYTES, Message, call_link};
+use headwater_head::{
+    CALL_US, Fetch, Incarnation, Leaver, LinkId, MAX_MESSAGE_BYTES, Message, call_link,
+};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -23,7 +25,7 @@ const KNOCK_GAP: Duration = Duration::from_millis(200);
 /// For the address at which a peer answered the last call.
 const HEAD_START: Duration = Duration::from_millis(500);
 const STILL_CALLING_GAP: Duration = Duration::from_secs(1);
-const MAX_WELCOME_BYTES: usize = 64 << 10;
+pub(super) const MAX_WELCOME_BYTES: usize = 64 << 10;
 
 pub struct Peers {
     mesh: Mesh,
@@ -153,6 +155,17 @@ impl Peers {
             Ok(())
         };
         self.spawn(async { _ = timeout(Duration::from_micros(CALL_US), call).await });
+    }
+
+    pub fn ask_leaver(
+        &mut self,
+        leaver: Leaver,
+        addresses: Vec<String>,
+        fetch: Fetch,
+        inputs: &Inputs,
+    ) {
+        let (asking, inputs) = (super::leavers::ask(leaver, addresses, fetch), inputs.clone());
+        self.spawn(async move { _ = inputs.send(asking.await.into()).await });
     }
 
     fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) {

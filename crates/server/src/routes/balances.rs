@@ -29,7 +29,6 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 pub fn routes() -> Routes {
     Routes::new()
         .route("/v1/barrier", get(barrier))
-        .route("/v1/horizon", get(horizon))
         .route("/v1/addresses/{address}/balance", get(balance))
         .route("/v1/addresses/{address}/entries", get(entries))
         .route("/v1/addresses/{address}/sub-accounts/entries", get(sub_entries))
@@ -38,6 +37,10 @@ pub fn routes() -> Routes {
         .route("/v1/owners/{owner}/accounts", get(accounts))
         .route("/v1/owners/{owner}/offers", get(owner_offers))
         .route("/v1/owners/{owner}/page", get(fanout_page))
+}
+
+pub fn horizon_route() -> Routes {
+    Routes::new().route("/v1/horizon", get(horizon))
 }
 
 async fn barrier(State(app): Shared) -> Result<Json<Barrier>> {

@@ -1,11 +1,15 @@
 //! Ending or amending the head, and running a group.
 
+use std::time::Duration;
+
+use axum::http::StatusCode;
 use axum::{Json, extract::State, routing::post};
 use headwater_api::{
     Accepted, Approval, CloseOrder, Confirmation, ErrorCode, Postponement, Retirement,
 };
 use headwater_format::HeadId;
 use headwater_head::{Reply, Request};
+use tokio::time::timeout;
 
 use crate::app::{App, Routes, Shared};
 use crate::extract::Body;
@@ -13,8 +17,12 @@ use crate::problem::{Problem, Result};
 
 /// About eight months of 20-second blocks.
 const MAX_POSTPONE_BLOCKS: u64 = 1_000_000;
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const NOT_DURABLE: &str =
     "But the order could not be made durable: a restart, or one lost disk, may undo it";
+
+/// 200 for an order that is durable, and 202 for one that is only in force.
+type Taken = (StatusCode, Json<Accepted>);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -27,23 +35,29 @@ pub fn routes() -> Routes {
         .route("/v1/group/retire", post(retire))
 }
 
-async fn close(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+async fn close(State(app): Shared, body: Body) -> Result<Taken> {
     let CloseOrder { confirm, least_snapshot } = body.json()?;
     require_confirmation(&app, confirm)?;
     let request = least_snapshot
         .map_or(Request::Close, |least_snapshot| Request::CloseFrom { least_snapshot });
     let window = app.backend.manifest().terms.window_blocks;
     let message = format!("the head is closing; all are paid after the window of {window} blocks");
-    order(&app, request, message).await
+    let (code, mut accepted) = order(&app, request, message).await?;
+    // The order is taken, so its answer must come even if the status does not.
+    let status = timeout(STATUS_PATIENCE, app.status()).await;
+    if let Some(advice) = status.ok().and_then(|it| it.ok()?.exit_fuel_advice()) {
+        accepted.message += &format!(". But {advice}");
+    }
+    Ok((code, accepted))
 }
 
-async fn end(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+async fn end(State(app): Shared, body: Body) -> Result<Taken> {
     require_confirmation(&app, body.json::<Confirmation>()?.confirm)?;
     let message = "this member proposes to end the head; it ends once every member does";
     order(&app, Request::End, message.into()).await
 }
 
-async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+async fn postpone(State(app): Shared, body: Body) -> Result<Taken> {
     let Postponement { blocks } = body.json()?;
     if blocks > MAX_POSTPONE_BLOCKS {
         return Err(Problem::bad_request(format!("blocks must be at most {MAX_POSTPONE_BLOCKS}")));
@@ -55,7 +69,7 @@ async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     order(&app, Request::Postpone { blocks }, message).await
 }
 
-async fn approve(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+async fn approve(State(app): Shared, body: Body) -> Result<Taken> {
     let approval: Approval = body.json()?;
     let (reply, prepared) = tokio::sync::oneshot::channel();
     let _ = app.backend.preparations.send((approval.manifest.clone(), reply)).await;
@@ -67,17 +81,17 @@ async fn approve(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     order(&app, Request::Approve(Some(Box::new(approval))), message.into()).await
 }
 
-async fn take_back(State(app): Shared) -> Result<Json<Accepted>> {
+async fn take_back(State(app): Shared) -> Result<Taken> {
     let message = "this member proposes no manifest any more; a round that it has sealed already \
                    could still bring agreement, so look at `headwater status`";
     order(&app, Request::Approve(None), message.into()).await
 }
 
-async fn hand_over(State(app): Shared) -> Result<Json<Accepted>> {
+async fn hand_over(State(app): Shared) -> Result<Taken> {
     order(&app, Request::HandOver, "the leader is handing over to another node".into()).await
 }
 
-async fn retire(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+async fn retire(State(app): Shared, body: Body) -> Result<Taken> {
     let Retirement { node } = body.json()?;
     let message = "that node is retired for good; list a new one in its place in [group.nodes]";
     order(&app, Request::Retire { node }, message.into()).await
@@ -92,7 +106,7 @@ fn require_confirmation(app: &App, confirm: Option<HeadId>) -> Result<()> {
     Err(Problem::new(ErrorCode::ConfirmationNeeded, message))
 }
 
-async fn order(app: &App, request: Request, message: String) -> Result<Json<Accepted>> {
+async fn order(app: &App, request: Request, message: String) -> Result<Taken> {
     match &request {
         Request::Approve(Some(it)) => {
             tracing::warn!(manifest = %it.manifest.hash(), "an admin gave an approval")
@@ -100,9 +114,10 @@ async fn order(app: &App, request: Request, message: String) -> Result<Json<Acce
         request => tracing::warn!(?request, "an admin gave an order"),
     }
     let accepted = |reply| match reply {
-        Reply::Accepted => Some(message),
-        Reply::AcceptedForNow => Some(format!("{message}. {NOT_DURABLE}")),
+        Reply::Accepted => Some((StatusCode::OK, message)),
+        Reply::AcceptedForNow => Some((StatusCode::ACCEPTED, format!("{message}. {NOT_DURABLE}"))),
         _ => None,
     };
-    app.ask(request, |reply| Some(Json(Accepted { message: accepted(reply)? }))).await
+    let (code, message) = app.ask(request, accepted).await?;
+    Ok((code, Json(Accepted { message })))
 }

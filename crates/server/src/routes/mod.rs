@@ -22,14 +22,14 @@ use std::sync::Arc;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
-use headwater_api::{ApiError, ErrorCode, HEAD_HEADER};
+use headwater_api::{ApiError, HEAD_HEADER};
 use headwater_format::HeadId;
 
 use crate::app::{App, Routes};
 use crate::budget::charge_token;
 use crate::limited::keep_to_accounts;
 use crate::problem::Problem;
-use crate::{Scope, extract, problem};
+use crate::{Scope, exposure, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
 const WITH_QUERY: [&str; 17] = [
@@ -60,17 +60,20 @@ pub fn router(app: Arc<App>) -> axum::Router {
         let routes = routes.route_layer(charge.clone()).route_layer(from_fn(keep_to_accounts));
         app.access.guard_by_account(scope, routes)
     };
-    let saved = transfers::read_routes()
-        .merge(accounts::routes())
-        .merge(balances::routes())
-        .merge(links::routes())
-        .merge(origins::routes())
+    let past = transfers::read_routes()
+        .merge(balances::horizon_route())
         .merge(snapshots::routes())
         .merge(rounds::routes())
         .merge(excerpts::routes())
         .merge(payments::routes())
+        .route_layer(from_fn_with_state(app.clone(), exposure::refuse_unless_left));
+    let present = accounts::routes()
+        .merge(balances::routes())
+        .merge(links::routes())
+        .merge(origins::routes())
         .merge(funding::routes())
-        .route_layer(from_fn_with_state(app.clone(), refuse_while_exposed));
+        .route_layer(from_fn_with_state(app.clone(), exposure::refuse));
+    let saved = past.merge(present);
     let reads =
         saved.merge(status::routes()).merge(prometheus::routes()).merge(websocket::routes());
     let all = health::routes()
@@ -79,26 +82,6 @@ pub fn router(app: Arc<App>) -> axum::Router {
         .merge(guard(Scope::Pay, transfers::pay_routes()))
         .merge(guard(Scope::Admin, control::routes()));
     problem::with_fallbacks(all).with_state(app)
-}
-
-async fn refuse_while_exposed(
-    State(app): State<Arc<App>>,
-    request: Request,
-    next: Next,
-) -> problem::Result<Response> {
-    let require_safe = || {
-        let message = "this member is joining, leaving or replacing its key. Others could sign \
-                       without it, so it vouches for no snapshot: ask another member";
-        if *app.backend.is_exposed.borrow() {
-            Err(Problem::new(ErrorCode::NotReady, message))
-        } else {
-            Ok(())
-        }
-    };
-    require_safe()?;
-    // It may have waited for news.
-    let response = next.run(request).await;
-    require_safe().map(|()| response)
 }
 
 async fn refuse_stray_query(

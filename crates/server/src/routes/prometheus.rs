@@ -83,6 +83,8 @@ impl Gauges {
         }
         let needs_order = status.close_held_by == Some(headwater_api::CloseHold::Unvouched);
         self.add("close_needs_order", "1 until it has heard every peer", needs_order);
+        let has_left = status.membership == headwater_api::Membership::Left;
+        self.add("has_left", "1 once this firm has left the head", has_left);
         self.of_lateness(status);
         self.seconds("stall", "Age of the oldest work", status.stall_ms);
         self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);

@@ -6,6 +6,7 @@ mod following;
 mod idle_frames;
 mod masking;
 mod old_nodes;
+mod orders;
 mod outages;
 mod refusing;
 mod returned_offers;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use headwater_format::{Answer, Certificate, Manifest, Operation, Rank, Transfer, ViewQuery};
 use headwater_head::{
-    Config, Effect, Event, FIRST_JOINER, Incarnation, Job, LinkId, Member, NodeKeys, Notice, Now,
-    Reply, Ticket, Tuning,
+    Config, Effect, Event, FIRST_JOINER, Fetch, Incarnation, Job, Leaver, LinkId, Member, Message,
+    NodeKeys, Notice, Now, Reply, Ticket, Tuning,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::TestMember;
@@ -78,6 +78,8 @@ pub struct World {
     offers: Vec<Transfer>,
     tip_made_us: u64,
     links_made: LinkId,
+    /// By the leaver's link: the firm that calls, and the link on which that expects the reply.
+    calls: BTreeMap<LinkId, (usize, LinkId)>,
 }
 
 impl Firm {
@@ -106,6 +108,7 @@ impl World {
             pays_no_lists: BTreeSet::new(),
             exposed: BTreeSet::new(),
             has_joiner_followed: false,
+            calls: BTreeMap::new(),
             agenda,
             offers,
             tip_made_us,
@@ -211,6 +214,22 @@ impl World {
         }
     }
 
+    fn call_leaver(&mut self, caller: usize, leaver: &Leaver, asked: Fetch) {
+        let Leaver { manifest, own_key, .. } = leaver;
+        // One that is down leaves the call unanswered.
+        if self.firms[super::LEAVER].process.is_some() {
+            self.links_made += 1;
+            let (link, peer) = (self.links_made, manifest.member_of(&own_key.public()));
+            let incarnation = Incarnation::guest(manifest.head_id(), own_key);
+            self.calls.insert(link, (caller, leaver.link()));
+            self.tell(
+                super::LEAVER,
+                Event::LinkUp { link, peer: peer.expect("it was a member"), incarnation },
+            );
+            self.tell(super::LEAVER, Event::Message { link, message: Message::Fetch(asked) });
+        }
+    }
+
     pub fn tell(&mut self, firm: usize, event: Event) {
         let now = self.now();
         let Some(process) = &mut self.firms[firm].process else { return };
@@ -300,6 +319,16 @@ impl World {
         let delay_us = self.dice.up_to(2_000);
         let Some(process) = &mut self.firms[firm].process else { return };
         match effect {
+            Effect::AskLeaver { leaver, fetch } => self.call_leaver(firm, &leaver, fetch),
+            Effect::Send { links, message: Message::Served { asked, found } } => {
+                if let Some((caller, link)) = self.calls.remove(&links[0]) {
+                    self.after(
+                        LINK_US,
+                        caller,
+                        Task::Event(Event::FromLeaver { link, asked, found }),
+                    );
+                }
+            }
             Effect::Send { links, message } => {
                 let open = process.links.clone().into_iter().filter(|it| links.contains(&it.0));
                 for (link, far) in open {

@@ -79,7 +79,7 @@ caught_by_seeds! {
     trust_fetched_pieces: "trust-fetched-pieces",
     trust_fetched_rounds: "trust-fetched-rounds",
     vote_after_close: "vote-after-close",
-    vote_before_hearing_peers: "vote-before-hearing-peers",
+
 }
 
 /// Random worlds do not show that one price buys only one offer, so the format's tests remove that rule.

@@ -2,10 +2,10 @@
 //! missing. Neither holds back an order that names its snapshot.
 
 use headwater_format::Phase;
-use headwater_head::{CloseHold, Failure, Reply, Request};
-use headwater_sim::{Fault, Setup, Verdict, World};
+use headwater_head::{CloseHold, Condition, Failure, Reply, Request};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
-use crate::groups::{STALL_LIMIT_BLOCKS, impatient};
+use crate::groups::{STALL_LIMIT_BLOCKS, grouped, impatient};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -81,7 +81,9 @@ fn outage_of_offers(world: &mut World, blocks: u64) -> Verdict {
     world.run_blocks(8)?;
     world.pay(0, 1)?;
     world.run_blocks(blocks)?;
-    assert_eq!(world.status_of(0)?.close_held_by, Some(CloseHold::NoLedger));
+    let status = world.status_of(0)?;
+    // The command of release 0.8.0 fails at any hold that it does not know.
+    assert_eq!((status.close_waits_for_ledger, status.close_held_by), (true, None));
     world.takes_no_offers = false;
     Ok(())
 }
@@ -114,4 +116,39 @@ fn outages_that_keep_coming_do_not_keep_a_head_open_whose_peer_has_vanished() ->
         }
     }
     panic!("it never closed");
+}
+
+#[test]
+fn a_group_closes_if_only_a_node_that_cannot_lead_reaches_the_ledger() {
+    assert_script_catches("count-only-the-leaders-lease", || {
+        let (mut world, leader, [broken, blind]) = grouped(impatient())?;
+        [0, 1].into_iter().for_each(|peer| world.vanish(peer));
+        world.inject(Fault::WriteErrors { node: broken })?;
+        world.pay(leader, 2)?;
+        [leader, blind].into_iter().try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+        assert!(world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        Ok(())
+    });
+}
+
+#[test]
+fn two_restored_members_neither_vote_nor_close_before_they_have_heard_the_third() {
+    assert_script_catches("vote-before-hearing-peers", || {
+        let mut world = World::funded(Setup { groups: 0, ..impatient() }, 1)?;
+        let payment = world.payment();
+        (0..2).for_each(|node| world.back_up(node));
+        world.trade(3)?;
+        world.inject(Fault::Crash { node: 2, loses_power: false })?;
+        let losses = [0, 1].map(|node| Fault::LoseData { node, damage: Damage::OldCopy });
+        losses.into_iter().try_for_each(|loss| world.inject(loss))?;
+        losses.into_iter().try_for_each(|loss| world.heal(loss))?;
+        world.send_transfer(0, &payment);
+        world.run_blocks(3 * STALL_LIMIT_BLOCKS)?;
+        assert_eq!(world.phase(0), Some(Phase::Open));
+        assert_eq!(world.status_of(0)?.condition, Condition::Recovering);
+        world.heal_all()?;
+        world.run_blocks(3)?;
+        world.trade(3)
+    });
 }

@@ -3,6 +3,7 @@
 //! Parts are made from certified rounds, which may never be saved. So a part is stored only once
 //! its last round is saved, and one that would keep saved rounds waiting is made to end earlier.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc};
 
 use headwater_format::Certificate;
@@ -24,6 +25,11 @@ impl Database {
         if !known.settled {
             *known = saved;
         }
+    }
+
+    /// This member has left the head, so no round will come to end its last part.
+    pub fn note_left(&self) {
+        self.history().has_left.store(true, Relaxed);
     }
 
     /// As last noted.
@@ -73,7 +79,8 @@ impl Database {
                 .then(|| (part.rounds(), part.first_ms())),
             None => open,
         };
-        let is_due = |(_, first_ms): &(_, u64)| settled || first_ms + OVERDUE_MS <= now_ms;
+        let is_last = settled || history.has_left.load(Relaxed);
+        let is_due = |(_, first_ms): &(_, u64)| is_last || first_ms + OVERDUE_MS <= now_ms;
         let Some((rounds, first_ms)) = unended.filter(is_due) else {
             if settled {
                 self.set_unsaved_aside(saved);

@@ -127,6 +127,7 @@ pub(crate) struct History {
     /// By the object store.
     lost: Mutex<BTreeSet<PartName>>,
     saved: Mutex<Horizon>,
+    has_left: std::sync::atomic::AtomicBool,
     /// The operator's limit on history's age.
     keep_ms: Mutex<Option<u64>>,
     ledger_header: Mutex<settling::LedgerHeader>,
@@ -182,6 +183,7 @@ impl History {
             lost: Mutex::new(lost),
             volumes,
             saved: Mutex::default(),
+            has_left: false.into(),
             keep_ms: Mutex::default(),
             ledger_header: Mutex::default(),
             troubles: Mutex::new(trouble.into_iter().collect()),

@@ -164,7 +164,10 @@ fn the_records_of_a_failed_append_are_written_once_by_the_next() {
         log.append(&certified_round(3)).unwrap();
         disk.crash();
         let (_, db, facts) = open_fake(&disk, TINY);
-        assert_eq!((db.certified(), facts.pending, facts.is_damaged), (Some(3), chunks, false));
+        assert_eq!(
+            (db.certified(), facts.pending.to_vec(), facts.is_damaged),
+            (Some(3), chunks, false)
+        );
         for number in 1..=3 {
             let round = db.round(number).unwrap().map(Record::Round);
             assert_eq!(round.as_ref(), certified_round(number).first());

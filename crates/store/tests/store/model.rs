@@ -132,7 +132,7 @@ impl Model {
             Record::Best(_) => {}
             Record::Holds(holds) => self.facts.holds = holds,
             Record::Pending { replaces: true, chunks } => {
-                (self.facts.pending, self.facts.pending_after) = (chunks, None);
+                (self.facts.pending, self.facts.pending_after) = (chunks.into(), None);
             }
             Record::Pending { replaces: false, chunks } => {
                 self.facts.pending.extend(chunks);

@@ -95,7 +95,7 @@ impl Logged {
         let orphans = Orphans::of(head, &facts.skipped);
         let mut this = Self { refusable, orphans, ..Self::default() };
         let mut earlier = facts.refusable.clone();
-        for chunk in &facts.pending {
+        for chunk in facts.pending.iter() {
             // Each hash stands for one chunk, as a resend that was logged since can have it too.
             let take =
                 |all: &mut Vec<_>| all.extract_if(.., |it| *it == chunk.hash()).next().is_some();

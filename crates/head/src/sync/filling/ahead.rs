@@ -134,7 +134,7 @@ mod tests {
     fn requests_tile_the_hole_and_stay_few_also_if_none_is_answered() {
         let identity = &Identity::new(&two_members().0);
         let mates = &[Mate { link: Some(1), rank: 0 }];
-        let candidates = Candidates { identity, links: None, paths: None, mates };
+        let candidates = Candidates { identity, links: None, paths: None, mates, leavers: &[] };
         let (mut ahead, mut chooser) = (Ahead::default(), Chooser::new(identity));
         let mut count_sent = |ahead: &mut Ahead| {
             let mut out = Outbox::new(Now::default());

@@ -58,6 +58,7 @@ fn fill_from(peers: [Peer; 2]) -> (u64, usize) {
     for step in 0..2_000 {
         out.begin_poll(Now { mono_us: step * LOOK_GAP_US / 2, wall_ms: 0 });
         let candidates = Candidates {
+            leavers: &[],
             identity: &identity,
             links: Some(&links),
             paths: Default::default(),

@@ -104,8 +104,13 @@ fn filled(disk: &FakeDisk, peers: [Peer; 2], has_ended: bool) -> (Database, Vec<
     }
     for step in 0..200 {
         out.begin_poll(Now { mono_us: step * LOOK_GAP_US / 2, wall_ms: 0 });
-        let candidates =
-            Candidates { identity: &identity, links: Some(&links), paths: None, mates: &[] };
+        let candidates = Candidates {
+            identity: &identity,
+            links: Some(&links),
+            paths: None,
+            mates: &[],
+            leavers: &[],
+        };
         filling.advance(has_ended, candidates, &mut out);
         for effect in out.take_effects() {
             match effect {

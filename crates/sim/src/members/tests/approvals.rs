@@ -1,5 +1,7 @@
 //! An approval counts only while its operator stands by it.
 
+use headwater_format::{Rekey, encode};
+
 use super::*;
 
 fn rekeying() -> Verdict<Story> {
@@ -10,6 +12,8 @@ fn rekeying() -> Verdict<Story> {
 fn a_backup_does_not_bring_back_an_approval() {
     needs("trust-a-restored-approval", || {
         let mut story = rekeying()?;
+        // Its trace does not reach the ledger.
+        story.world.sole_guard = Some(0);
         story.approve(STAYER);
         story.run_blocks(1)?;
         let backup = story.world.firms[STAYER].disk.copy();
@@ -22,6 +26,7 @@ fn a_backup_does_not_bring_back_an_approval() {
         story.restart(STAYER);
         story.run_blocks(3)?;
         assert_eq!(story.step(), 0);
+        story.world.sole_guard = None;
         story.reach_step(RETIRED)
     });
 }
@@ -72,6 +77,8 @@ fn a_backup_does_not_bring_back_an_approval_that_no_seal_had_carried() {
         // The stayer lacks the fuel, and so proposes nothing.
         let mut story = opened(|plan| plan.dispute_fee *= 20)?;
         story.run_blocks(3 * FINALITY_BLOCKS)?;
+        // Its trace does not reach the ledger.
+        story.world.sole_guard = Some(0);
         story.approve(STAYER);
         story.run_blocks(1)?;
         let backup = story.world.firms[STAYER].disk.copy();
@@ -101,5 +108,79 @@ fn settings_that_name_a_dropped_proposal_bar_no_other_amendment() {
             story.pay()?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_backup_does_not_bring_back_an_approval_that_was_taken_back_with_every_peer_away() {
+    needs("overlook-a-trace", || {
+        let mut story = opened(|plan| (plan.new_head_key, plan.stall_limit_blocks) = (true, 1000))?;
+        // The second time, the backup knows the first trace, and the new one is still in the queue.
+        for blocks_to_restore in [3, 0] {
+            story.approve(STAYER);
+            story.run_blocks(1)?;
+            let backup = story.world.firms[STAYER].disk.copy();
+            [0, 1].into_iter().for_each(|firm| story.vanish(firm));
+            story.ask(STAYER, Request::Approve(None))?;
+            story.run_blocks(blocks_to_restore)?;
+            story.restore(STAYER, backup);
+            story.away.clear();
+            story.run_blocks(3)?;
+            [0, 1].into_iter().for_each(|firm| story.approve(firm));
+            story.run_blocks(5)?;
+            assert_eq!(story.status(0)?.amendment.unwrap().waiting_for, [STAYER]);
+            story.ask(0, Request::Approve(None))?;
+        }
+        // Old traces void no new approval.
+        story.ask(STAYER, Request::Approve(Some(story.approval().into())))?;
+        story.restart(STAYER);
+        story.run_blocks(2)?;
+        story.approve(0);
+        story.run_until("the agreement", |it| it.step() > 0)
+    });
+}
+
+#[test]
+fn a_joiners_rekey_that_comes_with_the_last_approval_holds_up_the_agreement_and_no_close() {
+    needs("propose-beside-a-rekey", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        story.pay()?;
+        [0, 1].into_iter().for_each(|firm| story.approve(firm));
+        story.run_blocks(1)?;
+        let (funds, head) = (&story.world.firms[JOINER].keys.funds, story.liars.editions[0].id);
+        let key = Some(testkit::key("another", 0).public());
+        let rekey = Rekey { account: address(funds), key, book: None };
+        let transfers = vec![(0, encode(&rekey.into_body(head, 0).sign([funds])).into())];
+        // It is in the stayer's lane, and neither run nor `pending`.
+        story.world.deaf.insert(STAYER);
+        story.world.tell(STAYER, Event::Submit { transfers, sender: Default::default() });
+        story.world.run_us(BLOCK_US / 4);
+        let approval = Request::Approve(Some(story.approval().into()));
+        assert_eq!(story.ask(STAYER, approval)?, Reply::Accepted);
+        story.world.cut_links(STAYER);
+        story.world.deaf.clear();
+        (0..5 * BLOCK_US / TICK_US).for_each(|_| story.world.run_us(TICK_US));
+        story.world.answers.clear();
+        assert_eq!(story.step(), 0);
+        assert!(story.obstacle(STAYER)?.contains("has replaced the key"));
+        assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
+        story.settle().map(drop)
+    });
+}
+
+#[test]
+fn a_new_approval_outlasts_a_restart_while_the_last_ones_trace_is_on_its_way() {
+    needs("one-amount-for-all-traces", || {
+        let mut story = rekeying()?;
+        let tip = story.world.ledger.tip();
+        story.run_until("a block", |it| it.world.ledger.tip() != tip)?;
+        let approve = Request::Approve(Some(story.approval().into()));
+        for order in [approve.clone(), Request::Approve(None), approve] {
+            story.ask(STAYER, order)?;
+        }
+        story.restart(STAYER);
+        story.run_blocks(2)?;
+        [0, 1].into_iter().for_each(|firm| story.approve(firm));
+        story.run_until("the agreement", |it| it.step() > 0)
     });
 }

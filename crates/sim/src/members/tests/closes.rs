@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::{CloseHold, Failure};
 use headwater_store::{Record, StoreConfig};
 
@@ -92,6 +93,57 @@ fn a_header_of_former_keys_with_the_newest_number_is_no_rival() {
     });
 }
 
+impl Story {
+    fn restore_joiner_from_a_forgery(&mut self) {
+        let forged = self.liars.forge(0, true, &self.world).expect("they have all its keys");
+        let (disk, head) = (FakeDisk::new(0), self.liars.editions[0].id);
+        let opened = headwater_store::open(Arc::new(disk.clone()), head, StoreConfig::default());
+        opened.unwrap().0.append(&[Record::Best(forged.into())]).unwrap();
+        self.restore(JOINER, disk);
+    }
+}
+
+#[test]
+fn a_high_number_of_former_keys_does_not_put_off_the_header_that_a_new_disk_owes() {
+    needs("owe-a-forged-number", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        story.liars.honest = JOINER;
+        story.reach_step(RETIRED)?;
+        let saved = story.pay()?;
+        // It loads its state before a peer or the ledger shows it better.
+        let tip = story.world.ledger.tip();
+        story.run_until("a block", |it| it.world.ledger.tip() != tip)?;
+        story.world.deaf.insert(JOINER);
+        story.restore_joiner_from_a_forgery();
+        story.run_blocks(2)?;
+        story.world.deaf.clear();
+        story.world.cut_links(JOINER);
+        story.run_blocks(10)?;
+        let head = story.world.ledger.head(story.liars.editions[0].id).unwrap();
+        assert!(head.certificate.number() > saved);
+        let newest = story.newest().unwrap().number;
+        assert!(newest <= saved + MAX_OPEN_ROUNDS, "it ran from {saved} to {newest} for nothing");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_kit_of_a_later_edition_counts_once_the_ledger_shows_its_manifest() {
+    needs("forget-an-early-kit", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        story.reach_step(RETIRED)?;
+        let saved = story.pay()?;
+        [0, 1, JOINER].into_iter().for_each(|firm| story.vanish(firm));
+        story.restore(STAYER, FakeDisk::new(0));
+        let kit = story.world.certificates.values().next_back().unwrap().clone();
+        story.world.tell(STAYER, Event::FoundOnDisk(kit));
+        story.run_blocks(3)?;
+        story.ask(STAYER, Request::CloseFrom { least_snapshot: saved })?;
+        assert!(story.settle()? >= saved);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_high_number_of_former_keys_on_a_new_disk_does_not_keep_a_member_from_contesting() {
     needs("best-by-number", || {
@@ -99,11 +151,7 @@ fn a_high_number_of_former_keys_on_a_new_disk_does_not_keep_a_member_from_contes
         story.liars.honest = JOINER;
         story.reach_step(RETIRED)?;
         let saved = story.pay()?;
-        let forged = story.liars.forge(0, true, &story.world).expect("they have all its keys");
-        let (disk, head) = (FakeDisk::new(0), story.liars.editions[0].id);
-        let opened = headwater_store::open(Arc::new(disk.clone()), head, StoreConfig::default());
-        opened.unwrap().0.append(&[Record::Best(forged.into())]).unwrap();
-        story.restore(JOINER, disk);
+        story.restore_joiner_from_a_forgery();
         story.run_blocks(2)?;
         FOUNDERS.into_iter().for_each(|firm| story.vanish(firm));
         story.liars.close(true, &mut story.world);

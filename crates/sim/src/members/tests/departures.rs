@@ -156,29 +156,40 @@ fn a_leaver_vouches_for_no_snapshot_from_the_agreement_on() {
     });
 }
 
+/// The leaver and the joiner are down, and only the leaver has the last rounds.
+fn wiped_at_the_turn() -> Verdict<Story> {
+    let mut story =
+        opened(|plan| (plan.joins, plan.leaves, plan.stall_limit_blocks) = (true, true, 10_000))?;
+    story.reach_step(2)?;
+    story.run_blocks(6)?;
+    story.vanish(JOINER);
+    story.pay()?;
+    story.run_until("the turn", |it| it.newest().is_some_and(|it| it.turns_to().is_some()))?;
+    story.run_blocks(3)?;
+    // They see the turn on the ledger before they reach any peer.
+    story.vanish(LEAVER);
+    [1, STAYER].into_iter().for_each(|firm| story.restore(firm, FakeDisk::new(0)));
+    story.run_blocks(2)?;
+    Ok(story)
+}
+
 #[test]
-#[should_panic(expected = "known issue: nobody fetches from a leaver after the turn")]
 fn stayers_that_lose_their_disks_at_the_turn_fetch_from_the_leaver() {
-    let step_reached = || -> Verdict<usize> {
-        let mut story = opened(|plan| {
-            (plan.joins, plan.leaves, plan.stall_limit_blocks) = (true, true, 10_000)
-        })?;
-        story.reach_step(2)?;
-        story.run_blocks(6)?;
-        story.vanish(JOINER);
-        story.pay()?;
-        story.run_until("the turn", |it| it.newest().is_some_and(|it| it.turns_to().is_some()))?;
-        story.run_blocks(3)?;
-        // They see the turn on the ledger before they reach any peer.
-        story.vanish(LEAVER);
-        [1, STAYER].into_iter().for_each(|firm| story.restore(firm, FakeDisk::new(0)));
-        story.run_blocks(2)?;
+    needs("ask-no-leaver", || {
+        let mut story = wiped_at_the_turn()?;
         [LEAVER, JOINER].into_iter().for_each(|firm| story.world.start(firm));
-        story.run_blocks(3 * FINALITY_BLOCKS)?;
-        Ok(story.step())
-    };
-    let step = step_reached().expect("no promise of safety is broken");
-    assert!(step > 3, "known issue: nobody fetches from a leaver after the turn");
+        story.reach_step(RETIRED)?;
+        story.pay().map(drop)
+    });
+}
+
+#[test]
+fn a_leaver_that_never_answers_keeps_them_from_no_exit() -> Verdict {
+    let mut story = wiped_at_the_turn()?;
+    let last = story.newest().expect("it has run").number;
+    assert_eq!(story.ask(STAYER, Request::CloseFrom { least_snapshot: last })?, Reply::Accepted);
+    assert_eq!(story.settle()?, last);
+    Ok(())
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! A firm that has left still shows what it saved before the agreement, and nothing later.
+
+use super::*;
+
+#[tokio::test]
+async fn a_firm_that_has_left_shows_its_history_up_to_the_agreement() {
+    let net = Net::funded(spec(3)).await;
+    let before = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();
+    let leaver = net.client(member(1)).unwrap();
+    let answer = leaver.submit(&encode(&before), Duration::from_secs(30)).await.unwrap();
+    let Answer::Saved { snapshot } = answer else { panic!("{answer:?}") };
+    let approve = propose(&net, "next.json", "--leave 1");
+    at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
+    at(&net, 2, &approve).unwrap();
+    let paid = finish(&net, &approve, 0, 1).await;
+    let stayer = net.client(member(0)).unwrap();
+    let mut later = Vec::new();
+    for id in paid {
+        let Answer::Saved { snapshot } = stayer.lookup(id).await.unwrap() else { panic!() };
+        let header = stayer.snapshot(snapshot).await.unwrap().header;
+        later.extend(header.next().map(|_| (id, snapshot)));
+    }
+    net.members().for_each(|(_, process)| process.kill());
+    net.member(member(1)).start().unwrap();
+    net.wait_for_status(member(1), |it| it.halted.is_some() && it.saved >= snapshot).await;
+
+    assert_eq!(leaver.lookup(before.id()).await.unwrap(), answer);
+    leaver.snapshot(snapshot).await.unwrap();
+    let first = leaver.manifest().await.unwrap().first().clone();
+    assert_eq!(leaver.receipt(before.id()).await.unwrap().verify(&first, None), Ok(snapshot));
+    let payee = net.address(member(1));
+    let feed = leaver.payments(&payee, &Default::default()).await.unwrap();
+    assert!(!feed.payments.is_empty() && !feed.caught_up);
+
+    let archived = at(&net, 1, "archive save archive").unwrap()["last"].as_u64().unwrap();
+    assert!((snapshot..later[0].1).contains(&archived));
+    let statement = format!("statement --owner {} --to {snapshot} --archive archive", payee.owner);
+    run(net.root(), &format!("{statement} {}", net.naming()));
+
+    let (id, snapshot) = later[0];
+    assert!(feed.payments.iter().all(|it| it.snapshot < snapshot));
+    let refusals = [
+        leaver.lookup(id).await.err(),
+        leaver.receipt(id).await.err(),
+        leaver.snapshot(snapshot).await.err(),
+        leaver.barrier().await.err(),
+    ];
+    for refusal in refusals {
+        assert!(
+            refusal.as_ref().is_some_and(|it| it.to_string().contains("vouches")),
+            "{refusal:?}"
+        );
+    }
+}
