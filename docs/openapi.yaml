@@ -934,6 +934,16 @@ components:
       properties:
         snapshot: { $ref: "#/components/schemas/Count" }
         complete_until_ms: { $ref: "#/components/schemas/Count" }
+        words:
+          description: Each member's signed word that its seals above round `sealed` will have `time_ms` or a later time. Empty if one has not said.
+          type: array
+          items:
+            type: object
+            required: [time_ms, sealed, signature]
+            properties:
+              time_ms: { $ref: "#/components/schemas/Count" }
+              sealed: { $ref: "#/components/schemas/Count" }
+              signature: { type: string }
         is_settled: { type: boolean }
     Balance:
       type: object

@@ -10,6 +10,7 @@ use headwater_format::{
     SecretKey, Terms, Transfer, encode,
 };
 use headwater_wallet::Verifier;
+use headwater_wallet::engine::Proven;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -192,12 +193,12 @@ async fn change_key(
         if let Some(old) =
             record.book.filter(|it| *it != account && book.is_some_and(|new| new != *it))
         {
-            // A closed book is adopted whole by the one that it names.
+            // Closing that book is not enough, as a wallet adopts only the books that it lists.
             ensure!(
-                args.leave_ids || record_of((client, &manifest), old, patience).await?.book == book,
+                args.leave_ids,
                 "this run changed nothing: the account's ids are in the book of {old}, and would stay \
-                 there, so a resend could be paid again. Move that account to the new book first, or \
-                 add --leave-ids if no old id can reach the new wallet"
+                 there, so a resend could be paid again. Add --leave-ids once that account has moved \
+                 to the new wallet and is in its file, or if no old id can reach the new wallet"
             );
         }
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
@@ -246,13 +247,44 @@ pub async fn send(
     transfer: &Transfer,
     patience: Duration,
 ) -> Result<Account> {
-    let is_saved = is_saved((client, &manifest), transfer, Instant::now() + patience).await?;
-    let record = record_of((client, &manifest), change.account, patience).await?;
+    let deadline = Instant::now() + patience;
+    let is_saved = is_saved((client, &manifest), transfer, deadline).await?;
+    // The file may have been used long ago, so its own receipt does not show the present.
+    let unproven = "the member has not proven that this is the account's last change of key";
+    let present = new_snapshot((client, &manifest), deadline).await.context(unproven)?;
+    let Proven { record, snapshot, .. } =
+        proven((client, &manifest), change.account, patience).await?;
+    ensure!(snapshot >= present, "{unproven}, as it shows an old record: use another");
     ensure!(
         is_saved && record.rekeys > rekeys && is_done(change, record),
         "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
     );
     Ok(record)
+}
+
+/// A snapshot that was saved after this call began.
+async fn new_snapshot(head: (&Client, &Manifest), deadline: Instant) -> Result<u64> {
+    let (signer, nonce) = (SecretKey::of_nonce_account(), SecretKey::generate().public());
+    let change =
+        Rekey { account: Address::owner_only(signer.public()), key: Some(nonce), book: None };
+    let mut tried_at = None;
+    loop {
+        let patience = deadline.saturating_duration_since(Instant::now());
+        let Proven { record, snapshot, .. } = proven(head, change.account, patience).await?;
+        if record.key == change.key {
+            return Ok(snapshot);
+        }
+        ensure!(tried_at < Some(record.rekeys), "it shows an old record: use another");
+        tried_at = Some(record.rekeys);
+        let transfer = change.into_body(head.1.head_id(), record.rekeys).sign([&signer]);
+        match head.0.deliver(&encode(&transfer), deadline).await? {
+            // Another caller's nonce may have come first.
+            Answer::Saved { .. }
+            | Answer::Rejected(Rejection::Spent { .. })
+            | Answer::Forgotten => {}
+            answer => bail!("{}. Run the same command again", explain(answer)),
+        }
+    }
 }
 
 /// True on a receipt for this very transfer. False if the member says that an earlier change stands
@@ -282,12 +314,20 @@ pub async fn is_saved(
 }
 
 async fn record_of(
-    (client, manifest): (&Client, &Manifest),
+    head: (&Client, &Manifest),
     account: Address,
     patience: Duration,
 ) -> Result<Account> {
+    Ok(proven(head, account, patience).await?.record)
+}
+
+async fn proven(
+    (client, manifest): (&Client, &Manifest),
+    account: Address,
+    patience: Duration,
+) -> Result<Proven> {
     let verifier = Verifier::new(manifest.clone(), None, false);
-    Ok(within(patience, verifier.record(client, account)).await?.record)
+    within(patience, verifier.record(client, account)).await
 }
 
 fn is_done(change: Rekey, record: Account) -> bool {

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{
-    ApiError, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
+    ApiError, Condition, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
 };
 use headwater_client::{Client, Error};
 use headwater_format::{self as format, Address, EntryId, HeadAddress, TransferId};
@@ -20,6 +20,7 @@ use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FEED_WAIT_MS: u64 = 1000;
+const NEEDS_LEDGER: &str = "the member calls it final, and cannot prove that: add --ledger, or --own-member if it is your own";
 
 /// Move money from the head to the main ledger, and wait until its payment is final.
 ///
@@ -85,9 +86,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let client = args.node.client()?;
     super::block_on(naming_stalls(&client, out, async {
         let Some(number) = args.follow else { return withdraw(&client, &args, out).await };
-        let client = args.payer.in_named_head(&client)?;
         let followed =
-            timeout_at(args.payer.ledger_deadline(), follow(&client, number, args.no_wait, out));
+            timeout_at(args.payer.ledger_deadline(), follow_number(&client, &args, number, out));
         let withdrawal =
             followed.await.context("it is not paid for good yet: run the same command again")??;
         out.result(&json!({ "withdrawal": withdrawal }), describe(&withdrawal));
@@ -113,12 +113,28 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     // Both may be a former address's.
     let (from, to) = (payment.order.from, args.to.unwrap_or(payment.order.output.address.into()));
     let following = async {
-        let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) else {
-            let number = number_of(client, &payment, from).await?;
-            return follow(client, number, args.no_wait, out).await;
+        let snapshot = payment.answer.snapshot.context("a saved payment has its snapshot")?;
+        let by_feed = async || {
+            follow(client, number_of(client, &payment, from).await?, args.no_wait, out).await
         };
-        let mut progress =
-            follow_proven(&member, (snapshot, payment.id()), args.no_wait, out).await?;
+        if args.payer.own_member && !args.payer.has_id() {
+            return by_feed().await;
+        }
+        let mut progress = match follow_proven(&member, (snapshot, payment.id()), args.no_wait, out)
+            .await
+        {
+            Err(error) if is_forbidden(&error) => {
+                let progress = by_feed().await?;
+                let ids = [EntryId::of_withdrawal(member.verifier.head(), progress.number)];
+                let is_paid = async || {
+                    ensure!(member.verifier.has_ledger(), NEEDS_LEDGER);
+                    let paid = member.verifier.ledger()?.paid_withdrawals(&ids).await?;
+                    Ok(paid.iter().flatten().any(|it| it.pays_out(&payment.order.output.entry())))
+                };
+                once_proven(progress, args.no_wait, is_paid).await?
+            }
+            proven => proven?,
+        };
         progress.entry =
             EntryId::of_listed(member.verifier.head(), progress.number, payment.place.unwrap_or(0));
         Ok(progress)
@@ -144,8 +160,55 @@ async fn follow_proven(
     out: Output,
 ) -> Result<WithdrawalProgress> {
     let mut withdrawal = verifier.withdrawal(client, snapshot, id).await?;
-    let mut progress = follow(client, withdrawal.number, no_wait, out).await?;
-    while progress.is_final && !verifier.shows_paid(client, &mut withdrawal).await? {
+    let progress = follow(client, withdrawal.number, no_wait, out).await?;
+    once_proven(progress, no_wait, async || verifier.shows_paid(client, &mut withdrawal).await)
+        .await
+}
+
+async fn follow_number(
+    client: &Client,
+    args: &Args,
+    number: u64,
+    out: Output,
+) -> Result<WithdrawalProgress> {
+    if args.payer.own_member {
+        return follow(&args.payer.in_named_head(client)?, number, args.no_wait, out).await;
+    }
+    let Member { client, verifier, .. } = &args.payer.member(&args.node, client).await?;
+    let is_paid = async || {
+        if verifier.has_ledger() {
+            let head = verifier.ledger()?.head(verifier.head()).await?;
+            return Ok(head.is_some_and(|it| it.has_paid_for_good(number)));
+        }
+        let has_stopped = matches!(
+            client.status().await?.member.condition,
+            Condition::Closing | Condition::Settled
+        );
+        let kit = client.exit_kit().await.context(NEEDS_LEDGER)?;
+        let is_paid =
+            number < verifier.certified(client, kit.certificate).await?.withdrawals.first_unpaid;
+        ensure!(is_paid || !has_stopped, NEEDS_LEDGER);
+        Ok(is_paid)
+    };
+    let (entry, progress) = (
+        EntryId::of_withdrawal(verifier.head(), number),
+        follow(client, number, args.no_wait, out).await?,
+    );
+    once_proven(WithdrawalProgress { entry, ..progress }, args.no_wait, is_paid).await
+}
+
+/// A token for some accounts sees no rounds.
+fn is_forbidden(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|it| it.code() == Some(ErrorCode::Forbidden))
+}
+
+/// What the member calls final is so only once it `is_paid`.
+async fn once_proven(
+    mut progress: WithdrawalProgress,
+    no_wait: bool,
+    mut is_paid: impl AsyncFnMut() -> Result<bool>,
+) -> Result<WithdrawalProgress> {
+    while progress.is_final && !is_paid().await? {
         match no_wait {
             true => progress.is_final = false,
             false => sleep(POLL_INTERVAL).await,
@@ -240,7 +303,9 @@ async fn follow(
     let mut was_paid = None;
     loop {
         match client.withdrawal(number).await {
-            Ok(progress) if progress.is_final || no_wait => return Ok(progress),
+            Ok(progress) if progress.is_final || no_wait => {
+                return Ok(WithdrawalProgress { number, ..progress });
+            }
             Ok(progress) if was_paid.replace(progress.paid) == Some(progress.paid) => {}
             Ok(progress) if progress.paid => {
                 out.progress("in a block of the main ledger; waiting until that is final")

@@ -1,5 +1,6 @@
 //! Operators amend a running head with the commands, while its members go on paying.
 
+mod announced;
 mod exits;
 mod kits;
 mod leavers;

@@ -25,6 +25,7 @@ mod links;
 mod made_up_manifests;
 mod main_ledger;
 mod old_connections;
+mod old_proofs;
 mod other_heads;
 mod own_money;
 mod passwords;

@@ -14,13 +14,14 @@ pub struct Barrier {
 }
 
 /// How far the saved snapshots are known to be all.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Horizon {
     pub snapshot: u64,
     /// By every member's word, no later snapshot will have an earlier time. 0 if one has not said.
     pub complete_until_ms: u64,
+    /// What proves that time: one for each member, or none.
+    #[serde(default)]
+    pub words: Vec<headwater_format::TimeWord>,
     /// There will be no later snapshot.
     pub is_settled: bool,
 }

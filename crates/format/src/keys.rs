@@ -15,6 +15,7 @@ pub enum Domain {
     Possession,
     Link,
     Beat,
+    Time,
 }
 
 impl Domain {
@@ -27,6 +28,7 @@ impl Domain {
             Self::Possession => "headwater/possession",
             Self::Link => "headwater/link",
             Self::Beat => "headwater/beat",
+            Self::Time => "headwater/time",
         }
     }
 }
@@ -42,6 +44,11 @@ impl SecretKey {
         let inner: signing::SigningKey = from_array(&seed);
         let public = PublicKey(to_array(&inner.verifying_key()));
         Self { inner, public }
+    }
+
+    /// No secret. Anyone may `Rekey` its plain address to a nonce, and so get a snapshot that cannot be old.
+    pub fn of_nonce_account() -> Self {
+        Self::from_seed(hash_of("nonce account", &()).0)
     }
 
     pub fn generate() -> Self {

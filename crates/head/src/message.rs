@@ -95,7 +95,7 @@ pub enum Message {
     AskClock {
         until_ms: u64,
     },
-    Clock(Clock),
+    Clock(headwater_format::TimeWord),
     /// The sender's log has the uncertified rounds up to this one with version 1 headers.
     RanInVersion1 {
         through: u64,
@@ -109,13 +109,6 @@ pub enum Message {
         /// How many the reply is to have.
         wanted: u64,
     },
-}
-
-/// A member's word that each of its seals above round `sealed` will have this time or a later one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Clock {
-    pub time_ms: u64,
-    pub sealed: u64,
 }
 
 /// A member's word that one of its nodes is gone for good.

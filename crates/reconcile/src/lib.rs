@@ -9,6 +9,7 @@ mod chain;
 mod edge;
 mod ending;
 mod holder;
+mod horizon;
 mod lineage;
 mod lines;
 mod period;

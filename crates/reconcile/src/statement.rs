@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use headwater_client::Client;
-use headwater_client::api::{Horizon, PaymentKind};
+use headwater_client::api::PaymentKind;
 use headwater_format::{HeadId, Header, Manifest, Unit};
 use headwater_store::Party;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
@@ -377,7 +377,7 @@ async fn reach(
     to: Option<Bound>,
 ) -> Result<(RangeInclusive<u64>, u64)> {
     let mut kept = source.snapshots().await?;
-    let Source::Member(client, _) = source else {
+    let Source::Member(client, trust) = source else {
         let is_whole = source.settled_on().await? == Some(*kept.end());
         return Ok((kept, if is_whole { u64::MAX } else { 0 }));
     };
@@ -396,9 +396,9 @@ async fn reach(
             asked => Some(asked?),
         };
         kept = source.snapshots().await?;
-        if let Some(Horizon { snapshot, complete_until_ms, is_settled }) = horizon {
-            kept = *kept.start()..=snapshot.max(*kept.end());
-            whole_until_ms = if is_settled { u64::MAX } else { complete_until_ms };
+        if let Some(horizon) = horizon {
+            kept = *kept.start()..=horizon.snapshot.max(*kept.end());
+            whole_until_ms = trust.whole_until_ms(client, &horizon).await?;
         }
         if is_far_off || whole_until_ms >= ceiling_ms(time) {
             break;
@@ -406,7 +406,7 @@ async fn reach(
         ensure!(
             Instant::now() < deadline,
             "{advice}: the member cannot tell whether more than snapshot {} is to come before \
-             {time}, as not every member has said that its clock is past that",
+             {time}, as not every member has signed that its clock is past that",
             kept.end()
         );
         sleep(CURRENT_PAUSE).await;

@@ -3,12 +3,12 @@
 mod answers;
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use axum::extract::{MatchedPath, Request};
 use axum::{Extension, RequestExt, middleware::Next, response::Response};
 use headwater_api::NodeStatus;
-use headwater_format::{Address, HeadAddress, PublicKey, Transfer, decode};
+use headwater_format::{Address, HeadAddress, PublicKey, SecretKey, Transfer, decode};
 
 use crate::access::Grant;
 use crate::app::App;
@@ -31,6 +31,11 @@ const OPEN_ROUTES: [&str; 9] = [
     "/v1/withdrawals/{number}",
 ];
 const ROUTES_OF_AN_ADDRESS: &str = "/v1/addresses/{address}/";
+const ROUTE_OF_A_RECORD: &str = "/v1/addresses/{address}/account";
+
+/// Its record is everyone's to change and to read.
+static NONCE_ACCOUNT: LazyLock<Address> =
+    LazyLock::new(|| Address::owner_only(SecretKey::of_nonce_account().public()));
 
 /// The key that the state last showed for each account of a limited token. Asking it takes a
 /// barrier, which would slow every transfer, and fail in a stall.
@@ -62,7 +67,9 @@ pub async fn keep_to_accounts(
             return Err(Problem::beyond_accounts());
         }
         let Path::<HeadAddress>(address) = request.extract_parts().await?;
-        grant.require_account(&address.plain())?;
+        if route.as_str() != ROUTE_OF_A_RECORD || address.plain() != *NONCE_ACCOUNT {
+            grant.require_account(&address.plain())?;
+        }
     }
     Ok(next.run(request).await)
 }
@@ -75,6 +82,11 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
     let Some(accounts) = grant.accounts() else { return Ok(None) };
     let listed: Arc<[Address]> = accounts.iter().copied().collect();
     let Ok(Transfer { body, witnesses }) = decode(transfer) else { return Ok(Some(listed)) };
+    let sets_nonce =
+        body.rekey().is_some_and(|it| it.account == *NONCE_ACCOUNT && it.book.is_none());
+    if sets_nonce {
+        return Ok(Some([*NONCE_ACCOUNT].into()));
+    }
     let mut named = body.chained_account().into_iter().chain(body.link().map(|link| link.from));
     named.try_for_each(|address| grant.require_account(&address))?;
     let mut strangers: BTreeSet<_> = witnesses.iter().map(|by| by.key).collect();

@@ -80,12 +80,15 @@ async fn claim(args: Args, out: Output) -> Result<()> {
             paid.len(),
             unpaid.len()
         );
-        if !unpaid.is_empty() {
-            out.progress("those may be other firms', or yours in another asset: a wallet lists these only with all_assets=true");
-        }
         out.result(
             &json!({ "head": manifest.head_id(), "lists": paid, "unpaid_lists": unpaid }),
             text,
+        );
+        // The ledger does not know whose a list is, and a file cannot show what it lacks.
+        ensure!(
+            unpaid.is_empty(),
+            "the lists of withdrawals {unpaid:?} stay unpaid. They may be other firms'. If they are \
+             yours, give every page of your wallet's reports, with all_assets=true"
         );
         return Ok(());
     }

@@ -112,11 +112,17 @@ impl LedgerArgs {
         self.ledger.is_some()
     }
 
-    /// The head's newest manifest, from a `trusted` one.
+    /// The manifest that is in force, from a `trusted` one. A later one may be announced, and never be.
     pub async fn follow_amendments(&self, client: &Client, trusted: Manifest) -> Result<Manifest> {
-        let ledger = self.client_if_given()?;
-        let newest = Verifier::new(trusted, ledger, false).follow_amendments(client).await?;
-        Ok(Arc::unwrap_or_clone(newest))
+        let verifier = Verifier::new(trusted, self.client_if_given()?, false);
+        let newest = verifier.follow_amendments(client).await?;
+        // The head turns before the ledger hears of it. If that is not shown here, later proofs will.
+        if newest.edition() > verifier.manifest().edition()
+            && let Ok(kit) = client.exit_kit().await
+        {
+            let _ = verifier.certified(client, kit.certificate).await;
+        }
+        Ok(Arc::unwrap_or_clone(verifier.manifest()))
     }
 
     /// The same from a file, once the member is seen to be in its head.

@@ -62,7 +62,7 @@ pub struct PayerArgs {
     manifest: Option<PathBuf>,
     /// The member is your firm's own. Its lists of entries and of snapshots, and its answers to a payment with no id, then need no proof.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
-    own_member: bool,
+    pub own_member: bool,
     /// A snapshot from before this key existed. With an id, every later one is read.
     #[arg(long, value_name = "SNAPSHOT", default_value_t = 0, hide_default_value = true)]
     since: u64,

@@ -38,6 +38,7 @@ mod format_2;
 mod format_3;
 mod former_keys;
 mod lied_to;
+mod old_sweeps;
 mod open;
 mod pruned;
 mod wallet;

@@ -77,6 +77,7 @@ pub struct Liar {
     http: reqwest::Client,
     lie: Arc<Mutex<Lie>>,
     manifest: Arc<Mutex<Option<Manifest>>>,
+    paths: Arc<Mutex<std::collections::HashSet<String>>>,
     /// Has a handle for each request that it is passing on.
     requests: Arc<Mutex<Arc<()>>>,
 }
@@ -93,6 +94,7 @@ impl Liar {
             http,
             lie: Arc::default(),
             manifest: Arc::default(),
+            paths: Arc::default(),
             requests: Arc::default(),
         };
         let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
@@ -110,6 +112,10 @@ impl Liar {
     /// It gives this as the newest manifest, besides any other lie.
     pub fn show(&self, manifest: Manifest) {
         *self.manifest.lock().unwrap() = Some(manifest);
+    }
+
+    pub fn was_asked(&self, end_of_path: &str) -> bool {
+        self.paths.lock().unwrap().iter().any(|it| it.ends_with(end_of_path))
     }
 
     pub fn open_requests(&self) -> usize {
@@ -184,6 +190,7 @@ impl Liar {
         {
             return (StatusCode::OK, serde_json::to_vec(shown).unwrap());
         }
+        liar.paths.lock().unwrap().insert(uri.path().into());
         let _open = liar.requests.lock().unwrap().clone();
         let uri = liar.altered(uri).await;
         let (mut at, mut headers) = (liar.member.url().to_owned(), headers);

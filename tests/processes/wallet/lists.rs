@@ -175,8 +175,8 @@ async fn lists_that_no_node_has_paid_are_claimed_from_their_reports_or_a_data_fo
     let entries = entries_in(&reports);
     reports["payments"].as_array_mut().unwrap().pop();
     std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
-    let claimed = run(&folder, &format!("{claim} --lists reports.json"));
-    assert_eq!((&claimed["lists"], &claimed["unpaid_lists"]), (&json!([0]), &json!([1])));
+    assert_fails(&folder, &format!("{claim} --lists reports.json"), "[1] stay unpaid");
+    assert_eq!(on_ledger(&firm, |_| true).await.final_unpaid_lists, [1]);
     run(&folder, &format!("{claim} --all --data {}", firm.net.data_folder(member(0)).display()));
     assert_paid_once(&firm, &payees, &entries).await;
 }

@@ -9,6 +9,7 @@ mod deposits;
 mod desk;
 pub mod feeds;
 pub mod firm;
+mod former_ids;
 mod former_owners;
 mod formers;
 mod hand_overs;

@@ -177,7 +177,7 @@ impl Voter {
         let Keeper { identity, life, executor, word, ledger, links, out, .. } = keeper;
         if let Some(clock) = ledger.clock().filter(|_| life.may_vote()) {
             let sealed = self.lanes.next_to_seal(executor.executed()) - 1;
-            self.stalls.clocks.advance((identity.me, sealed), (word, clock), links, out);
+            self.stalls.clocks.advance((identity, sealed), (word, clock), links, out);
         }
     }
 

@@ -6,18 +6,20 @@
 //!
 //! Invariant: a word is in the log before it is given, and binds every later process and leader.
 
+use headwater_format::TimeWord;
 use headwater_step::LogPosition;
 use headwater_store::{Record, Summary};
 
+use crate::config::Identity;
 use crate::ledger::LedgerClock;
 use crate::links::Links;
-use crate::message::{Clock, Message};
+use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::timing::PING_AGAIN_US;
 
 pub(crate) struct Clocks {
     /// By member. A word outlasts its link.
-    words: Vec<Option<Clock>>,
+    words: Vec<Option<TimeWord>>,
     /// The latest time that a client, and then that any member, has asked about and not been told of.
     to_ask_ms: Option<u64>,
     asked_ms: u64,
@@ -31,7 +33,7 @@ impl Clocks {
         Self { words: vec![None; members], to_ask_ms: None, asked_ms: 0, askers: 0, next_ask_us: 0 }
     }
 
-    pub fn on_word(&mut self, member: usize, word: Clock) {
+    pub fn on_word(&mut self, member: usize, word: TimeWord) {
         self.words[member] = Some(word);
     }
 
@@ -47,7 +49,7 @@ impl Clocks {
     /// For a member that votes, and has `sealed` every round up to that one.
     pub fn advance(
         &mut self,
-        (me, sealed): (usize, u64),
+        (identity, sealed): (&Identity, u64),
         (own, clock): (&mut OwnWord, LedgerClock),
         links: &Links,
         out: &mut Outbox,
@@ -61,17 +63,20 @@ impl Clocks {
         }
         self.asked_ms = 0;
         if let Some(time_ms) = own.durable_ms(clock, out) {
-            let (word, askers) = (Clock { time_ms, sealed }, std::mem::take(&mut self.askers));
+            // Anyone may ask without end, so a word is signed only once.
+            let last =
+                self.words[identity.me].filter(|it| (it.time_ms, it.sealed) == (time_ms, sealed));
+            let word = last
+                .unwrap_or_else(|| TimeWord::new(identity.head, time_ms, sealed, &identity.key));
+            let askers = std::mem::take(&mut self.askers);
             links.broadcast_where(Message::Clock(word), |peer| askers >> peer & 1 == 1, out);
-            self.on_word(me, word);
+            self.on_word(identity.me, word);
         }
     }
 
-    /// No snapshot above `saved` will have an earlier time. 0 if that is not known.
-    pub fn complete_until_ms(&self, saved: u64) -> u64 {
-        let until_ms =
-            |word: &Option<Clock>| word.filter(|it| it.sealed <= saved).map(|it| it.time_ms);
-        self.words.iter().map(until_ms).min().flatten().unwrap_or(0)
+    /// Empty unless every member has given one.
+    pub fn words(&self) -> Vec<TimeWord> {
+        self.words.iter().copied().collect::<Option<_>>().unwrap_or_default()
     }
 }
 

@@ -20,9 +20,12 @@ async fn a_node_that_has_not_seen_the_settlement_lists_no_offer_as_open() {
         while let Some(Call::Request { request, reply }) = rig.calls.recv().await {
             let value = ReadValue::Offers { offers: vec![open], next: None };
             let _ = reply.send(match request {
-                Request::Horizon { .. } => {
-                    Reply::Horizon(Horizon { snapshot: 5, complete_until_ms: 0, is_settled: true })
-                }
+                Request::Horizon { .. } => Reply::Horizon(Horizon {
+                    snapshot: 5,
+                    complete_until_ms: 0,
+                    words: Vec::new(),
+                    is_settled: true,
+                }),
                 _ => Reply::Read { snapshot: 5, value },
             });
         }

@@ -1,0 +1,15 @@
+# A member called a withdrawal final
+
+**Found by:** A model developer, reading the code.
+
+**How it showed:** `withdraw` with no id printed `final` at a lying member, while the ledger had made no block. So did `withdraw --follow`.
+
+**Cause:** Only a withdrawal with an id went through the verifier.
+
+**Fix:** All do, unless the member is marked as one's own. A limited token sees no rounds, so there the ledger's entry must pay the order. `--follow` needs the ledger, or a certified header.
+
+**Other options and wrong guesses:** A receipt cannot give the withdrawal's number, as a public header hides the count. So with a limited token, a liar can still point at an earlier withdrawal of the same amount to the same payee. The withdrawal itself is proven saved, and will be paid.
+
+**Cost:** `--follow` needs its head named. A limited token needs `--ledger` or `--own-member`.
+
+**Test:** `a_withdrawal_is_not_final_on_a_members_word`.
