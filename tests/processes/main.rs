@@ -44,6 +44,7 @@ mod staging;
 mod statements;
 mod stored_files;
 mod support;
+mod token_changes;
 mod upgrade;
 mod upkeep;
 mod wallet;

@@ -38,7 +38,7 @@ export interface Reply {
   text: string;
 }
 
-/** Every request is safe to repeat, so a node that fails it or is slow is left for the next. */
+/** A node that fails a request or is slow is left for the next. */
 export class Nodes {
   /** The one that answered last comes first. */
   #urls: string[];
@@ -75,6 +75,23 @@ export class Nodes {
   /** Every node by itself. */
   each(timeoutMs: number): Nodes[] {
     return this.#urls.map((url) => new Nodes([url], this.#token, timeoutMs));
+  }
+
+  /**
+   * For a request whose slow copy could undo a later one. It goes to the next node only after a
+   * node's own refusal, which shows that copy to be over.
+   */
+  async oneAtATime<T>(ask: (one: Nodes) => Promise<T>): Promise<T> {
+    const refusals: ApiError[] = [];
+    for (const one of this.each(this.#timeoutMs)) {
+      try {
+        return await ask(one);
+      } catch (error) {
+        if (!(error instanceof ApiError) || rank(error) >= Rank.request) throw error;
+        refusals.push(error);
+      }
+    }
+    throw refusals.reduce((best, it) => (rank(it) > rank(best) ? it : best));
   }
 
   /** Patience doubles while nodes are slow. An error is thrown only if none does better. */

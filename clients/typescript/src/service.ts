@@ -367,19 +367,26 @@ export class WalletService {
   /** A token for just that sub-account. It replaces the one before. */
   issueToken(sub: number, scope: Scope, { account }: InAccount = {}): Promise<SubAccountToken> {
     const body = encoded({ account, scope });
-    return this.#call(SubAccountToken, ["sub-accounts", sub, "token"], {
+    return this.#changeToken(SubAccountToken, sub, {
       body,
       isForIt: isOf(account, sub),
     });
   }
 
   revokeToken(sub: number, { account }: InAccount = {}): Promise<SubAccount> {
-    const path = ["sub-accounts", sub, "token"];
-    return this.#call(SubAccount, path, {
+    return this.#changeToken(SubAccount, sub, {
       method: "DELETE",
       query: { account },
       isForIt: isOf(account, sub),
     });
+  }
+
+  async #changeToken<S extends z.ZodType>(reply: S, sub: number, options: Call<z.output<S>>) {
+    // A question finds a wallet that answers.
+    if (this.#nodes.areSeveral) await this.ledgerHeight();
+    return this.#nodes.oneAtATime((one) =>
+      call(one, reply, ["sub-accounts", sub, "token"], { ...options, head: this.#head }),
+    );
   }
 
   #call<S extends z.ZodType>(reply: S, path: (string | number)[], options: Call<z.output<S>> = {}) {

@@ -123,9 +123,36 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
     ) -> Result<T, Error> {
         let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
-        let node = Node(self.endpoints.first().await.on_new_connection());
-        let asking = async { node.read(node.send(&request).await?, sizes::PLAIN).await };
-        parse(&self.until(Instant::now() + REPLY_TIMEOUT, asking).await?).map_err(Error::BadReply)
+        let reply = self.send_once(&*self.endpoints.first().await, &request).await?;
+        parse(&reply).map_err(Error::BadReply)
+    }
+
+    /// The same, but the next node is asked after a node's own refusal, which shows that copy to be over.
+    pub async fn fetch_one_at_a_time<T>(
+        &self,
+        request: RequestBuilder,
+        parse: fn(&[u8]) -> Result<T, String>,
+    ) -> Result<T, Error> {
+        let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
+        let first = self.endpoints.first().await;
+        let mut outcome = self.send_once(&first, &request).await;
+        for next in self.endpoints.all().into_iter().filter(|it| *it != first) {
+            let cause = match &outcome {
+                Err(it) if it.code().is_some() && cause_of(it) < Cause::Request => cause_of(it),
+                _ => break,
+            };
+            match self.send_once(&next, &request).await {
+                Err(it) if it.code().is_some() && cause_of(&it) <= cause => {}
+                better => outcome = better,
+            }
+        }
+        parse(&outcome?).map_err(Error::BadReply)
+    }
+
+    async fn send_once(&self, to: &Endpoint, request: &Request) -> Result<Bytes, Error> {
+        let node = Node(to.on_new_connection());
+        let asking = async { node.read(node.send(request).await?, sizes::PLAIN).await };
+        self.until(Instant::now() + REPLY_TIMEOUT, asking).await
     }
 
     pub async fn open_socket(&self, request: RequestBuilder) -> Result<(HeaderMap, Socket), Error> {
@@ -227,16 +254,20 @@ impl<T> Miss<T> {
     fn cause(&self) -> Cause {
         match self {
             Self::Short(_, cause) => *cause,
-            Self::Failed(error) => match error.code() {
-                None => Cause::Connection,
-                Some(ErrorCode::Conflict) if matches!(error, Error::Api(it) if it.head.is_some()) => {
-                    Cause::Elsewhere
-                }
-                Some(ErrorCode::Pruned) => Cause::Gone,
-                Some(ErrorCode::NotHereYet) => Cause::Coming,
-                Some(code) if code.http_status() >= 500 => Cause::Server,
-                Some(_) => Cause::Request,
-            },
+            Self::Failed(error) => cause_of(error),
         }
+    }
+}
+
+fn cause_of(error: &Error) -> Cause {
+    match error.code() {
+        None => Cause::Connection,
+        Some(ErrorCode::Conflict) if matches!(error, Error::Api(it) if it.head.is_some()) => {
+            Cause::Elsewhere
+        }
+        Some(ErrorCode::Pruned) => Cause::Gone,
+        Some(ErrorCode::NotHereYet) => Cause::Coming,
+        Some(code) if code.http_status() >= 500 => Cause::Server,
+        Some(_) => Cause::Request,
     }
 }

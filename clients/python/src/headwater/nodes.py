@@ -60,7 +60,7 @@ class _Used(threading.local):
 
 
 class Nodes:
-    """Every request is safe to repeat, so a node that fails it or is slow is left for the next."""
+    """A node that fails a request or is slow is left for the next."""
 
     def __init__(
         self,
@@ -103,6 +103,22 @@ class Nodes:
             one._urls, one.are_several, one._current, one._timeout_s = [url], False, 0, timeout_s
             one._used = _Used()
             yield one
+
+    def one_at_a_time(self, ask: Callable[["Nodes"], _Reply]) -> _Reply:
+        """For a request whose slow copy could undo a later one.
+
+        It goes to the next node only after a node's own refusal, which shows that copy to be over.
+        """
+        first, all_nodes = self._current, list(self.each(self._timeout_s))
+        refusals = []
+        for one in all_nodes[first:] + all_nodes[:first]:
+            try:
+                return ask(one)
+            except ApiError as refusal:
+                if _rank(refusal) >= _Rank.REQUEST:
+                    raise
+                refusals.append(refusal)
+        raise max(refusals, key=_rank)
 
     def request(
         self, request: Request, read: Callable[[int, bytes], _Reply], misses: list[HeadwaterError]

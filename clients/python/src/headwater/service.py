@@ -7,7 +7,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Literal
+from typing import Literal, TypeVar
 
 from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
 
@@ -15,6 +15,7 @@ from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
 from .errors import HeadwaterError, require
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, VouchedAddress
+from .nodes import Nodes
 from .one_head import OneHead
 from .replies import Problem
 from .trades import Ask, Balances, Decision, Offers, Sum, Terms
@@ -26,6 +27,8 @@ _BATCH_SUB_ACCOUNTS = 10_000
 _WAIT_MS = 2000
 _WEBHOOK_TOLERANCE_S = 300
 _PASSING_CODES = ("busy", "not_ready", "rate_limited")
+
+_Changed = TypeVar("_Changed")
 
 
 class Order(SparseModel):
@@ -403,26 +406,36 @@ class WalletService(Connected):
     def issue_token(self, sub: int, scope: Scope, *, account: str | None = None) -> SubAccountToken:
         """A token for just that sub-account. It replaces the one before."""
         path, body = f"/v1/sub-accounts/{sub:d}/token", _encoded(account=account, scope=scope)
-        return call(
-            self._nodes,
-            SubAccountToken,
-            path,
-            body=body,
-            head=self._head,
-            is_for_it=lambda it: it.is_of(account, sub),
+        return self._change_token(
+            lambda one: call(
+                one,
+                SubAccountToken,
+                path,
+                body=body,
+                head=self._head,
+                is_for_it=lambda it: it.is_of(account, sub),
+            )
         )
 
     def revoke_token(self, sub: int, *, account: str | None = None) -> SubAccount:
         path, query = f"/v1/sub-accounts/{sub:d}/token", {"account": account}
-        return call(
-            self._nodes,
-            SubAccount,
-            path,
-            query,
-            method="DELETE",
-            head=self._head,
-            is_for_it=lambda it: it.is_of(account, sub),
+        return self._change_token(
+            lambda one: call(
+                one,
+                SubAccount,
+                path,
+                query,
+                method="DELETE",
+                head=self._head,
+                is_for_it=lambda it: it.is_of(account, sub),
+            )
         )
+
+    def _change_token(self, ask: Callable[[Nodes], _Changed]) -> _Changed:
+        if self._nodes.are_several:
+            # A question finds a wallet that answers.
+            self.ledger_height()
+        return self._nodes.one_at_a_time(ask)
 
     def _settle(
         self,

@@ -3,12 +3,13 @@
 //! `account` is a name, and may be left out if the token can use only one.
 
 use headwater_api::MAX_LIMIT;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::{Scope, SubAccount, SubAccountToken, SubAccounts, WalletService, if_for_it};
 use crate::Error;
-use crate::nodes::REPLY_TIMEOUT;
+use crate::client::from_json;
 
 const BATCH_SUB_ACCOUNTS: usize = 10_000;
 
@@ -55,7 +56,7 @@ impl WalletService {
     ) -> Result<SubAccountToken, Error> {
         let body = json!({ "account": account, "scope": scope });
         let request = self.0.post(&format!("/v1/sub-accounts/{sub}/token")).json(&body);
-        if_for_it(self.call(request).await?, |it: &SubAccountToken| {
+        if_for_it(self.change_token(request).await?, |it: &SubAccountToken| {
             it.sub.is_none_or(|it| it == sub)
                 && it.account.as_deref().zip(account).is_none_or(|(its, ours)| its == ours)
         })
@@ -63,8 +64,16 @@ impl WalletService {
 
     pub async fn revoke_token(&self, account: Option<&str>, sub: u32) -> Result<SubAccount, Error> {
         let request = self.0.request(Method::DELETE, &format!("/v1/sub-accounts/{sub}/token"));
-        let request = request.timeout(REPLY_TIMEOUT).query(&[("account", account)]);
-        if_for_it(self.call(request).await?, is_of(account, sub))
+        let request = request.query(&[("account", account)]);
+        if_for_it(self.change_token(request).await?, is_of(account, sub))
+    }
+
+    async fn change_token<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        // A question finds a wallet that answers.
+        if self.0.nodes.has_choice().await {
+            self.ledger_height().await?;
+        }
+        self.0.nodes.fetch_one_at_a_time(request, from_json).await
     }
 }
 
