@@ -1,5 +1,7 @@
 //! A TCP balancer whose open connections can be left at a gateway that has failed.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,20 +21,31 @@ pub enum Failure {
 pub struct Balancer {
     pub url: String,
     failure: watch::Sender<Option<Failure>>,
+    /// So many of the next connections go to failed gateways too.
+    doomed: Arc<AtomicUsize>,
 }
 
 impl Balancer {
     pub async fn before(url: &str) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let (to, failure) = (url.replace("http://", ""), watch::Sender::new(None));
-        let this = Self { url: format!("http://{}", listener.local_addr()?), failure };
-        let failure = this.failure.clone();
+        let url = format!("http://{}", listener.local_addr()?);
+        let this = Self { url, failure, doomed: Arc::default() };
+        let (failure, doomed) = (this.failure.clone(), this.doomed.clone());
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
-                tokio::spawn(pass_on(near, to.clone(), failure.subscribe()));
+                let mut fate = failure.subscribe();
+                if doomed.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok() {
+                    fate.mark_changed();
+                }
+                tokio::spawn(pass_on(near, to.clone(), fate));
             }
         });
         Ok(this)
+    }
+
+    pub fn fail_next_connections(&self, count: usize) {
+        self.doomed.store(count, Relaxed);
     }
 
     /// Later connections work.

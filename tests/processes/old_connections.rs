@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use headwater_devnet::{Plan, wait_for};
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{LedgerClient, Views};
 use headwater_tower::TowerClient;
 
 use crate::balancer::{Balancer, Failure};
@@ -79,4 +79,52 @@ async fn a_single_question_is_not_asked_twice_of_a_gateway_that_has_failed() -> 
     balancer.fail_open_connections(Failure::Hangs);
     client.info().await?;
     Ok(())
+}
+
+/// Other guards' probes go on until they reach the one sound gateway of a round robin. So after
+/// each block, all the failed ones are next.
+#[tokio::test]
+async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin() -> Result<()> {
+    const FAILED_GATEWAYS: usize = 4;
+    let mut of = spec(2);
+    of.ledger.block_ms = 500;
+    let net = Net::lay_out(Plan::new(of)?);
+    net.start_ledger().await?;
+    let balancer = Balancer::before(&net.plan().ledger_url()).await?;
+    let (manifest, fuel) = (&net.plan().manifests[0], net.address(member(0)).owner);
+    let mut direct = Views::new(&net.ledger_client(), manifest, fuel);
+    let mut behind = Views::new(&LedgerClient::new(&balancer.url, None)?, manifest, fuel);
+    let mut probe_for = async |blocks| {
+        for _ in 0..blocks {
+            balancer.fail_next_connections(FAILED_GATEWAYS);
+            direct.next().await;
+        }
+    };
+    let height = async || anyhow::Ok(net.ledger_client().info().await?.height);
+    behind.look().await?;
+    behind.next().await;
+    for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
+        let mut lags = Vec::new();
+        while lags.last().is_none_or(|&lag| lag >= 3) {
+            ensure!(lags.len() < TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+            let wanted = height().await? + 2;
+            balancer.fail_open_connections(failure);
+            tokio::select! {
+                () = probe_for(10) => {}
+                () = async { while behind.next().await.tip.height < wanted {} } => {}
+            }
+            lags.push(height().await?.saturating_sub(wanted));
+        }
+    }
+    balancer.fail_open_connections(Failure::Errs);
+    let client = behind.client().clone();
+    drop(behind);
+    for _ in 0..100 {
+        probe_for(1).await;
+        balancer.fail_next_connections(FAILED_GATEWAYS);
+        if client.info().await.is_ok() {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("no single question was answered")
 }

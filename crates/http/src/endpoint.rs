@@ -191,7 +191,9 @@ impl Endpoint {
         let (mut kept, now) = (self.kept(), Instant::now());
         let is_due = kept.is_doubted && now >= kept.next_reconnect;
         if is_due {
-            (kept.is_doubted, kept.next_reconnect) = (false, now + RECONNECT_GAP);
+            // At a fixed pace, a round robin's other callers could leave it the same server each time.
+            let gap = RECONNECT_GAP.mul_f64(rand::random_range(0.25..1.0));
+            (kept.is_doubted, kept.next_reconnect) = (false, now + gap);
         }
         is_due
     }

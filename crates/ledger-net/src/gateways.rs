@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
-use headwater_format::{HeadId, LedgerId, PublicKey, Transfer, ViewQuery};
+use headwater_format::{LedgerId, Transfer};
 use headwater_http::failover::{Cause, REPLY_TIMEOUT};
 use headwater_http::{Among, Endpoint, Endpoints};
 use headwater_lookout::Stamp;
@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use crate::call::{Call, Dated};
+use crate::scouts::tip_query;
 use crate::wire::ViewRequest;
 use crate::{LedgerError, ledger_thread};
 
@@ -23,6 +24,8 @@ const SURVEY_GRACE: Duration = Duration::from_secs(3);
 const YOUNG_TIP_BLOCKS: u64 = 2;
 /// For a client that runs on, and does not follow every endpoint anyway.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+/// A survey that nobody waits for tries so many connections, as a balancer has several gateways.
+const MOST_SURVEY_TRIES: usize = 16;
 
 /// Clones share their connections, and what they have learned.
 #[derive(Debug, Clone)]
@@ -101,16 +104,21 @@ impl Gateways {
         if expected.begins_survey() {
             let this = self.clone();
             ledger_thread().spawn(async move {
-                this.ask_each_for_its_tip(SURVEY_GRACE).await;
+                let (this, is_found) = (&this, this.ask_each_for_its_tip(SURVEY_GRACE).await);
                 expected.has_survey.send_replace(true);
+                if !is_found {
+                    let more = stream::iter(1..MOST_SURVEY_TRIES);
+                    let search = more.any(|_| this.ask_each_for_its_tip(Duration::ZERO));
+                    let _ = timeout(SURVEY_INTERVAL, search).await;
+                }
             });
         }
         let _ = has_survey.wait_for(|has| *has).await;
     }
 
     /// Returns once all have answered or failed, or `grace` after one has shown a young tip. The
-    /// rest are still heard after that.
-    pub async fn ask_each_for_its_tip(&self, grace: Duration) {
+    /// rest are still heard after that. Says whether one has.
+    pub async fn ask_each_for_its_tip(&self, grace: Duration) -> bool {
         let (this, (enough, has_enough)) = (self.clone(), oneshot::channel());
         tokio::spawn(async move {
             let of_url = |place| {
@@ -118,22 +126,26 @@ impl Gateways {
                 all.map(|it| this.has_young_tip(it)).buffer_unordered(usize::MAX).boxed()
             };
             let mut answers = stream::select_all((0..this.endpoints.urls().len()).map(of_url));
-            while answers.next().await == Some(false) {}
+            let is_found = answers.by_ref().any(std::future::ready).await;
             let _ = timeout(grace, answers.by_ref().count()).await;
-            let _ = enough.send(());
+            let _ = enough.send(is_found);
             answers.count().await;
         });
-        let _ = has_enough.await;
+        has_enough.await.unwrap_or(false)
     }
 
+    /// If so, single questions take that connection from now on.
     async fn has_young_tip(&self, endpoint: Arc<Endpoint>) -> bool {
-        let (head, fuel) = (HeadId::default(), PublicKey([0; 32]));
-        let query = ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
-        let request = ViewRequest { query, wait_past: None, wait_ms: 0 };
+        let request = ViewRequest { query: tip_query(), wait_past: None, wait_ms: 0 };
         let call = Call::new(self, endpoint).on_new_connection();
-        call.view(&request, REPLY_TIMEOUT).await.is_ok_and(|Dated { view, tip_age_ms, .. }| {
+        let is_young = |Dated { view, tip_age_ms, .. }| {
             tip_age_ms.is_some_and(|ms| ms / YOUNG_TIP_BLOCKS < view.block_ms)
-        })
+        };
+        let has = call.view(&request, REPLY_TIMEOUT).await.is_ok_and(is_young);
+        if has {
+            call.endpoint.keep();
+        }
+        has
     }
 
     /// Asks until one answers. Each may hold the request for `wait`.

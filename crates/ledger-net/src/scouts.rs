@@ -2,10 +2,14 @@
 //!
 //! It makes no difference whether the poll hangs, trickles, fails or gets old answers. Its
 //! connection stays until a new one does better, as it may be the last that can carry a contest.
+//!
+//! Most new connections may lead to failed gateways too, in step with a balancer's other callers.
+//! So scouts are many, and leave at random times. Each asks only for the tip, and about one a block
+//! goes on to fetch the whole view, so that they cannot fill a thin link.
 
 use std::time::Duration;
 
-use headwater_format::{ViewQuery, pace_ms};
+use headwater_format::{HeadId, PublicKey, ViewQuery, pace_ms};
 use headwater_lookout::Now;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +26,11 @@ const SHORTEST_GAP: Duration = Duration::from_millis(200);
 const FIRST_GAP: Duration = Duration::from_secs(1);
 /// Bounds what a false block time can do.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
-const MOST_SCOUTS: usize = 2;
+const SCOUTS_PER_BLOCK: u32 = 8;
+const MOST_SCOUTS: usize = 2 * SCOUTS_PER_BLOCK as usize;
+const MOST_VIEWS: usize = 2;
+
+type Looks = Tries<(Call, Result<Look, LedgerError>)>;
 
 /// The answer to one request for a view.
 pub(crate) struct Look {
@@ -62,7 +70,8 @@ pub(crate) struct Scouts {
     client: LedgerClient,
     call: Call,
     queries: watch::Receiver<Option<ViewQuery>>,
-    tries: Tries<(Call, Result<Look, LedgerError>)>,
+    tips: Looks,
+    views: Looks,
     next_at: Instant,
     gap: Duration,
     /// That of the last view on the poll's connection.
@@ -80,7 +89,8 @@ impl Scouts {
             client: client.clone(),
             call: call.clone(),
             queries: queries.clone(),
-            tries: Tries::new(MOST_SCOUTS),
+            tips: Tries::new(MOST_SCOUTS),
+            views: Tries::new(MOST_VIEWS),
             next_at: Instant::now() + FIRST_GAP,
             gap: FIRST_GAP,
             to_beat: None,
@@ -91,7 +101,8 @@ impl Scouts {
     pub fn note(&mut self, look: &Look) {
         (self.gap, self.to_beat) = (look.gap(), Some(look.rank()));
         if Instant::now() < look.young_until() {
-            (self.next_at, self.tries) = (look.young_until(), Tries::new(MOST_SCOUTS));
+            self.next_at = look.young_until();
+            (self.tips, self.views) = (Tries::new(MOST_SCOUTS), Tries::new(MOST_VIEWS));
         }
     }
 
@@ -99,26 +110,52 @@ impl Scouts {
     pub async fn better(&mut self) -> Look {
         loop {
             tokio::select! {
-                () = sleep_until(self.next_at) => self.send_one(),
-                (call, look) = self.tries.next() => {
-                    let Ok(look) = look else { continue };
-                    if Instant::now() < look.young_until() || Some(look.rank()) > self.to_beat {
+                () = sleep_until(self.next_at) => {
+                    self.rest(self.gap / SCOUTS_PER_BLOCK);
+                    self.tips.begin(self.look(self.call.on_new_connection(), tip_query()));
+                }
+                (call, tip) = self.tips.next() => {
+                    let query = self.queries.borrow().clone();
+                    if let Some(query) = query.filter(|_| tip.is_ok_and(|it| self.is_better(&it))) {
+                        self.rest(self.gap);
+                        self.tips = Tries::new(MOST_SCOUTS);
+                        self.views.begin(self.look(call, query));
+                    }
+                }
+                (call, view) = self.views.next() => {
+                    if let Some(view) = view.ok().filter(|it| self.is_better(it)) {
                         call.endpoint.keep();
-                        return look;
+                        return view;
                     }
                 }
             }
         }
     }
 
-    fn send_one(&mut self) {
-        self.next_at = Instant::now() + self.gap;
-        let Some(query) = self.queries.borrow().clone() else { return };
+    fn is_better(&self, look: &Look) -> bool {
+        Instant::now() < look.young_until() || Some(look.rank()) > self.to_beat
+    }
+
+    fn rest(&mut self, on_average: Duration) {
+        self.next_at = Instant::now() + on_average.mul_f64(rand::random_range(0.0..2.0));
+    }
+
+    fn look(
+        &self,
+        call: Call,
+        query: ViewQuery,
+    ) -> impl Future<Output = (Call, Result<Look, LedgerError>)> + use<> {
         let request = ViewRequest { query, wait_past: None, wait_ms: 0 };
-        let (call, (_, timeout)) = (self.call.on_new_connection(), self.client.poll_times());
-        self.tries.begin(async move {
+        let (_, timeout) = self.client.poll_times();
+        async move {
             let look = Look::take(&call, request, timeout).await;
             (call, look)
-        });
+        }
     }
+}
+
+/// Its view has the tip, and little else.
+pub(crate) fn tip_query() -> ViewQuery {
+    let (head, fuel) = (HeadId::default(), PublicKey([0; 32]));
+    ViewQuery { head, fuel, events_after: u64::MAX, known_final: None }
 }
