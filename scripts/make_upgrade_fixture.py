@@ -6,6 +6,7 @@
     scripts/make_upgrade_fixture.py --format-2 OLD_BINARY tests/processes/upgrade/e7cabca.tar.xz
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/2486352.tar.xz
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/f4c8fd9.tar.xz
+    scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/b2e6740.tar.xz
 
 tests/processes/upgrade/README.md lists what is in the result. It needs the Python client.
 """
@@ -178,12 +179,16 @@ class Story:
         if self.is_format_2:
             self.configure("bolt", '[history]\nfolder = "store"')
             (self.root / "bolt/store").mkdir()
+        self.start_nodes()
+        self.start_wallet(keys["acme"]["public_key"])
+
+    def start_nodes(self) -> None:
+        net = self.net
         for firm in FIRMS:
             files = sorted((self.root / firm).glob("node*.toml"))
             for node, file in zip(self.nodes[firm], files, strict=True):
                 net.start(node, f"node {file.name}", firm)
         until("the head", lambda: all(net.status(it)["condition"] == "saving" for it in FIRMS))
-        self.start_wallet(keys["acme"]["public_key"])
 
     def prepare_nodes(self) -> None:
         """The nodes' files are written, and none has started."""
@@ -213,12 +218,15 @@ class Story:
     def start_tower(self) -> None:
         (self.root / "tower").mkdir()
         self.fuel("tower")
-        files = "--manifest ../manifest.json --fuel-key fuel.key --data data"
-        listen = f"127.0.0.1:{self.net.ports['tower']}"
-        self.net.start("tower", f"watch {files} --listen {listen}", "tower")
+        self.watch()
         until("the watchtower", (self.root / "tower/data/token").read_text)
         table = f'[tower]\nurl = "{self.net.url("tower")}"\ntoken_file = "../tower/data/token"'
         self.configure("bolt", table)
+
+    def watch(self) -> None:
+        files = "--manifest ../manifest.json --fuel-key fuel.key --data data"
+        listen = f"127.0.0.1:{self.net.ports['tower']}"
+        self.net.start("tower", f"watch {files} --listen {listen}", "tower")
 
     def start_wallet(self, owner: str) -> None:
         net, folder = self.net, self.root / "wallet"
@@ -226,9 +234,9 @@ class Story:
         net.run("keygen desk.key", "wallet")
         (folder / "gateway.token").touch(0o600)
         (folder / "gateway.token").write_text(secrets.token_hex(24))
-        # Release 0.7.0 needs the ledger's URL, and the first releases have no such setting.
-        needs_ledger = "0.7." in subprocess.check_output([net.binary, "--version"], text=True)
-        ledger = f'ledger = "{net.url("ledger")}"\n' if needs_ledger else ""
+        # From 0.7.0 on it needs the ledger's URL, and the first releases have no such setting.
+        minor = int(subprocess.check_output([net.binary, "--version"], text=True).split(".")[1])
+        ledger = f'ledger = "{net.url("ledger")}"\n' if minor >= 7 else ""
         (folder / "wallet.toml").write_text(
             f'journal = "journal"\nmanifest = "../manifest.json"\n{ledger}'
             f'[api]\nlisten = "127.0.0.1:{net.ports["wallet"]}"\n'
@@ -236,7 +244,8 @@ class Story:
             f'[[members]]\nurl = "{net.url("acme")}"\ntoken_file = "../acme/pay.token"\n'
             f'[accounts.desk]\nkey = "desk.key"\nowner = "{owner}"\n'
         )
-        self.addresses["desk"] = net.run("wallet init", "wallet")["accounts"]["desk"]
+        init = "wallet init --first" if minor >= 8 else "wallet init"
+        self.addresses["desk"] = net.run(init, "wallet")["accounts"]["desk"]
 
     def record(self, kind: str, **fact: Any) -> Any:
         self.facts[kind].append(fact)
@@ -567,10 +576,9 @@ def pack(root: Path, out: Path) -> None:
         item.uid, item.gid, item.uname, item.gname = 0, 0, "", ""
         return item
 
-    shutil.rmtree(root / "ledger")
     with tarfile.open(out, "w:xz" if out.suffix == ".xz" else "w:gz") as archive:
         for path in sorted(root.iterdir()):
-            if path.suffix not in (".log", ".out"):
+            if path.suffix not in (".log", ".out") and path.name != "ledger":
                 archive.add(path, path.name, filter=plain)
 
 

@@ -31,6 +31,8 @@ pub enum Release {
     V0_6,
     /// `f4c8fd9`
     V0_7,
+    /// `b2e6740`
+    V0_8,
 }
 
 /// What the released version did.
@@ -106,6 +108,7 @@ impl Files {
             Release::Format2 => "e7cabca.tar.xz",
             Release::V0_6 => "2486352.tar.xz",
             Release::V0_7 => "f4c8fd9.tar.xz",
+            Release::V0_8 => "b2e6740.tar.xz",
         })
     }
 
@@ -113,9 +116,18 @@ impl Files {
         Self::unpack_file("f09cd06-pruned.tar.gz")
     }
 
+    /// As release 0.8.0 left them at that step of an amendment.
+    pub fn unpack_amending(step: &str) -> Result<Self> {
+        Self::unpack_with("b2e6740-amending.tar.xz", &["--strip-components=1", step])
+    }
+
     pub fn unpack_file(name: &str) -> Result<Self> {
+        Self::unpack_with(name, &[])
+    }
+
+    fn unpack_with(name: &str, options: &[&str]) -> Result<Self> {
         let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
-        let tar = Command::new("tar").args(["-xf", &packed]).current_dir(folder.path()).status()?;
+        let tar = Command::new("tar").args(["-xf", &packed]).args(options).current_dir(folder.path()).status()?;
         ensure!(tar.success(), "tar cannot unpack {packed}");
         let mut copy = Command::new("cp");
         copy.args(["-a", "journal", SPARE_JOURNAL]).current_dir(folder.path().join("wallet"));

@@ -25,10 +25,16 @@ macro_rules! for_each_release {
             async fn v0_7_0() -> anyhow::Result<()> {
                 super::$name(Release::V0_7).await
             }
+
+            #[tokio::test]
+            async fn v0_8_0() -> anyhow::Result<()> {
+                super::$name(Release::V0_8).await
+            }
         }
     )*};
 }
 
+mod amending;
 mod answers;
 mod books;
 mod closed;
