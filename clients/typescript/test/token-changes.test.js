@@ -10,7 +10,8 @@ import { Unreachable, WalletService } from "headwater-client";
 const GOOD = {
   account: "desk",
   sub: 7,
-  address: "hw1qz9g3c7awsylr90a2tdj6096t4ev5ecfhuwegysm7d6gsqd5pah4cqvp89msa2raza04dg65vmp5clkvewxc4yd5acm6yh0kpadcljdnjs53mtu7",
+  address:
+    "hw1qz9g3c7awsylr90a2tdj6096t4ev5ecfhuwegysm7d6gsqd5pah4cqvp89msa2raza04dg65vmp5clkvewxc4yd5acm6yh0kpadcljdnjs53mtu7",
   token: "t",
   scope: "pay",
   token_scope: null,

@@ -127,7 +127,11 @@ impl Files {
 
     fn unpack_with(name: &str, options: &[&str]) -> Result<Self> {
         let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
-        let tar = Command::new("tar").args(["-xf", &packed]).args(options).current_dir(folder.path()).status()?;
+        let tar = Command::new("tar")
+            .args(["-xf", &packed])
+            .args(options)
+            .current_dir(folder.path())
+            .status()?;
         ensure!(tar.success(), "tar cannot unpack {packed}");
         let mut copy = Command::new("cp");
         copy.args(["-a", "journal", SPARE_JOURNAL]).current_dir(folder.path().join("wallet"));
