@@ -1,4 +1,4 @@
-//! No view from a ledger's URL, and no message from a mate, causes a panic when it is read.
+//! No view from a ledger's URL causes a panic when it is read.
 #![no_main]
 
 use borsh::BorshDeserialize;
@@ -12,5 +12,4 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(view) = HeadView::deserialize(&mut &*bytes) {
         let _ = (view.manifest_after(&HEAD.manifest), view.terms(&HEAD.manifest));
     }
-    let _ = headwater_group::Message::deserialize(&mut &*bytes);
 });

@@ -13,6 +13,17 @@ follower start again, where it had panicked.
 
 A later seed hung: a follower whose log had a round that does not run tried it again without a pause. It now goes on at once only after progress.
 
+That search changed one field at a time, and only in messages that some node had sent. `extremes/inventor.rs` now also makes up messages of every kind, with heartbeats and handshakes, by answering
+the decoder's reads. In 4,000 worlds it found four more, all from a mate:
+
+- A leader stood above any term that a peer remembered of its group, also the highest that there is. That term is now bounded too.
+- A round with fewer ids than transfers ended the follower that wrote it to history. It is now refused on arrival.
+- So is a record of marks that does not decode, which ended the node at its next start.
+- A follower whose round gave another header loaded its whole state and tried again, without end. It now stays halted.
+
+Hundreds of failed allocations looked like a fifth. They were the inventor's own, which went on feeding a string of 4 GB.
+The fuzz target for mates' messages had only decoded them. `mate_messages` now gives them to three real nodes.
+
 Saturating each sum was not taken, as the next sum would bring the bug back. A mate is still believed within those bounds: it has the member's key.
 
 **Cost.** None measured.

@@ -92,7 +92,7 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
     net.start_ledger().await?;
     let balancer = Balancer::before(&net.plan().ledger_url()).await?;
     let (manifest, fuel) = (&net.plan().manifests[0], net.address(member(0)).owner);
-    let mut direct = Views::new(&net.ledger_client(), manifest, fuel);
+    let mut direct = Views::new(net.ledger_client(), manifest, fuel);
     let mut behind = Views::new(&LedgerClient::new(&balancer.url, None)?, manifest, fuel);
     let mut probe_for = async |blocks| {
         for _ in 0..blocks {

@@ -3,7 +3,9 @@
 //! A mate has the member's key, and so is believed. But an overflow ends the process, and one
 //! machine with bad memory must not be able to take the two others with it.
 
+use headwater_format::{Round, decode};
 use headwater_head::{Status, Target};
+use headwater_marks::Memory;
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
@@ -38,12 +40,20 @@ impl Bounded for Position {
     }
 }
 
+/// Its number must follow on from the log.
+impl Bounded for Round {
+    fn is_in_bounds(&self) -> bool {
+        self.results.ids.len() == self.inputs.transfers().count()
+    }
+}
+
 impl Bounded for Record {
     fn is_in_bounds(&self) -> bool {
         match self {
             Self::Best(it) | Self::Settled(it) => it.number().is_in_bounds(),
             Self::Rebase(number) | Self::Publish(number) => number.is_in_bounds(),
-            // Rounds must follow on from the log.
+            Self::Round(it) => it.is_in_bounds(),
+            Self::Marks(bytes) => decode::<Memory>(bytes).is_ok(),
             _ => true,
         }
     }
@@ -97,7 +107,9 @@ impl Bounded for Body {
             Self::Image { position, image } => {
                 position.is_in_bounds() && position.index > 0 && image.is_in_bounds()
             }
-            Self::Portion { records, .. } => records.is_in_bounds(),
+            Self::Portion { records, pieces, .. } => {
+                records.is_in_bounds() && pieces.is_in_bounds()
+            }
             Self::Behind { target: Target { number, checkpoint }, .. } => {
                 [*number, checkpoint.number].is_in_bounds()
             }

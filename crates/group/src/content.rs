@@ -13,6 +13,7 @@ use headwater_head::{GroupLog, Logged, Target};
 use headwater_mutants::mutant;
 use headwater_store::{Chosen, Database, Record, Summary, Verdicts};
 
+use crate::bounds::Bounded;
 use crate::pair::Pair;
 
 /// Certified rounds stay in memory for followers that are this far behind. Others fetch theirs.
@@ -134,7 +135,9 @@ impl Content {
     pub fn restore(&self, verdicts: Verdicts) -> Option<Round> {
         match self.round(verdicts.header.number) {
             Some(round) => (round.header == verdicts.header).then(|| round.clone()),
-            None => verdicts.into_round(self.facts.chosen.as_ref()?).ok(),
+            None => {
+                verdicts.into_round(self.facts.chosen.as_ref()?).ok().filter(Round::is_in_bounds)
+            }
         }
     }
 

@@ -71,9 +71,16 @@ impl Image {
     }
 }
 
+impl Bounded for Piece {
+    fn is_in_bounds(&self) -> bool {
+        !matches!(self, Self::Round(it) if !it.is_in_bounds())
+    }
+}
+
 impl Bounded for Image {
     fn is_in_bounds(&self) -> bool {
         self.outlines.iter().all(|it| !matches!(it, Outline::Whole(it) if !it.is_in_bounds()))
+            && self.pieces.is_in_bounds()
     }
 }
 

@@ -34,7 +34,7 @@ impl Incarnation {
         Self::new(head, 0, 0, key).in_term(0, head, key)
     }
 
-    pub(crate) fn in_term(self, term: u64, head: HeadId, key: &SecretKey) -> Self {
+    pub fn in_term(self, term: u64, head: HeadId, key: &SecretKey) -> Self {
         Self { term: Some(term), ..self }.signed(head, key)
     }
 

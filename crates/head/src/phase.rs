@@ -77,6 +77,11 @@ impl Lifecycle {
         self.halts.iter().any(|halt| matches!(halt, Halt::Superseded { .. }))
     }
 
+    /// A later round than this one did not give its certified header.
+    pub fn diverges_after(&self, reached: u64) -> bool {
+        self.halts.iter().any(|halt| matches!(halt, Halt::Diverged { round } if *round > reached))
+    }
+
     pub fn has_left(&self) -> bool {
         self.halts.contains(&Halt::Left)
     }

@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use headwater_sim::{simulate, simulate_members, simulate_wallets, sweep_with};
+use headwater_sim::{
+    simulate, simulate_inventions, simulate_members, simulate_wallets, sweep_with,
+};
 
 /// Simulates whole heads under faults. Set HEADWATER_SIM_TRACE=1 to print every step of a seed.
 #[derive(Parser)]
@@ -27,19 +29,24 @@ struct Arguments {
     /// Simulate heads whose members and keys change, instead.
     #[arg(long, conflicts_with = "wallets")]
     members: bool,
+    /// Let peers and mates make up messages with extreme numbers, and look only for panics.
+    #[arg(long, conflicts_with_all = ["wallets", "members"])]
+    inventions: bool,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, max_failures, wallets, members, json } =
+    let Arguments { seed, count, threads, max_failures, wallets, members, inventions, json } =
         Arguments::parse();
     let started = Instant::now();
     let world = if wallets {
         simulate_wallets
     } else if members {
         simulate_members
+    } else if inventions {
+        simulate_inventions
     } else {
         simulate
     };

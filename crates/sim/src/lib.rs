@@ -54,7 +54,7 @@ mod world;
 pub use chain::Fork;
 pub use ending::EXIT_SLACK_BLOCKS;
 pub use endpoint::{BadEndpoint, Listing};
-pub use extremes::simulate_extremes;
+pub use extremes::{simulate_extremes, simulate_inventions};
 pub use faults::{Damage, Fault};
 pub use findings::{Paths, Promise, Verdict, Violation};
 pub use group::{GroupFault, name_of};

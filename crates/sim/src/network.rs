@@ -243,6 +243,7 @@ impl World {
                 self.release_bulk(socket);
                 Some(match incarnation {
                     Some(incarnation) => {
+                        let incarnation = self.as_in_handshake(from, incarnation);
                         AnyEvent::Member(Event::LinkUp { link, peer, incarnation })
                     }
                     None => AnyEvent::LinkUp { link, node: crate::group::name_of(from) },

@@ -122,7 +122,7 @@ impl World {
 
     pub(crate) fn complain(&mut self, link: LinkId, first: u64, chunks: usize) {
         self.paths.reach(SliceLie::Complain.path());
-        let numbers = (first..).take(chunks).flat_map(|number| [number; 5]);
+        let numbers = (first..=u64::MAX).take(chunks).flat_map(|number| [number; 5]);
         self.send(link, &Message::Want(numbers.collect()));
     }
 

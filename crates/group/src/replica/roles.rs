@@ -6,6 +6,7 @@ use headwater_store::Record;
 
 use super::Replica;
 use super::rules::Rules;
+use crate::bounds::Bounded;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
 use crate::handover::{Turn, best, last_turn_of};
@@ -189,7 +190,9 @@ impl Replica {
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
         if let Stage::Leading { outranked, .. } = &mut self.stage {
             let outlook = self.member.outlook();
-            let higher = outlook.outranked_by.filter(|_| !mutant("stay-outranked"));
+            // A mate signed that term, but it comes by way of a peer.
+            let higher = outlook.outranked_by.filter(Bounded::is_in_bounds);
+            let higher = higher.filter(|_| !mutant("stay-outranked"));
             if let Some(term) = higher.filter(|&it| Some(it) > outranked.unzip().0) {
                 *outranked = Some((term, consensus.confirm()));
             }

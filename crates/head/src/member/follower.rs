@@ -106,6 +106,8 @@ impl Member {
         self.keeper.out.set_now(now);
         let outlook = self.outlook();
         let reached = outlook.certified.filter(|_| !outlook.is_over && !outlook.is_busy);
+        // Each try of such a round would load the whole state again.
+        let reached = reached.filter(|&it| !self.keeper.life.diverges_after(it));
         let Role::Follower(follower) = &mut self.role else { return false };
         if follower.has_new_facts {
             // The log's rounds may be under a manifest that only the log has shown it.

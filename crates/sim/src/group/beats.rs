@@ -58,6 +58,7 @@ impl World {
             self.schedule(node, sleep_us, Task::Beat);
         }
         for (link, beat) in sent {
+            let beat = self.as_beat(beat);
             let delay_us = self.latency_us(self.setup.delay_us);
             if let Some((far, link)) = self.network.far_end(link)
                 && let Some(process) = &mut self.nodes[far].process

@@ -44,6 +44,7 @@ impl World {
         let (link, run) = (FIRST_LINK + self.calls.made, self.nodes[caller].run);
         self.calls.made += 1;
         self.calls.open.insert(link, Call { caller, run, message });
+        let incarnation = self.as_in_handshake(caller, incarnation);
         let event = Event::LinkUp { link, peer: self.nodes[caller].member, incarnation };
         self.schedule(far, 5 * self.setup.delay_us, Task::Event(event));
     }
