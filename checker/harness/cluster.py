@@ -196,8 +196,8 @@ class Cluster:
         reply = await self.ledger.insist("/v1/admin/faucet", [money(a, asset) | {"address": address} for a in amounts])
         return list(reply["entries"] if isinstance(reply, dict) else reply)
 
-    async def fuel(self, key: Key) -> None:
-        await self.faucet(key.address, [4 * DISPUTE_FEE] * 3 + [25 * DISPUTE_FEE] * 4)
+    async def fuel(self, key: Key, fee: int = DISPUTE_FEE) -> None:
+        await self.faucet(key.address, [4 * fee] * 3 + [25 * fee] * 4)
 
     async def offer(self, transfer: Transfer) -> None:
         await self.ledger.request("POST", "/v1/offer", data=transfer.encode())
@@ -251,7 +251,7 @@ class Cluster:
         for node in self.machines:
             self.configure(node, self.members[node.member])
 
-    async def make_card(self, member: Node, folder: Path | None = None) -> Path:
+    async def make_card(self, member: Node, folder: Path | None = None, fee: int = DISPUTE_FEE) -> Path:
         """In a `folder` of its own, it has new keys but for the funds key."""
         home = folder or member.folder
         if folder:
@@ -262,7 +262,7 @@ class Cluster:
         card, funds = home / "card.json", keys["funds"].public
         await self.cli(home, "card", "new", card, "--funds", funds, "--address", member.peer_port.address)
         await self.cli(home, "card", "sign", card)
-        await self.fuel(keys["fuel"])
+        await self.fuel(keys["fuel"], fee)
         return card
 
     async def _start_tower(self) -> None:

@@ -1,6 +1,7 @@
 """The cases that all three libraries pass, and a fork."""
 
 import json
+import multiprocessing
 import os
 import threading
 from collections.abc import Iterator
@@ -71,14 +72,30 @@ def test_a_body_shows_whose_its_entries_are(case: Any) -> None:
     assert [{"id": entry, "amount": str(it)} for entry, it in made.items()] == case["entries"]
 
 
+def try_case(case: Any, wallet: WalletService) -> None:
+    if case["is_taken"]:
+        assert CALLS[case["call"]](wallet, 60)
+    else:
+        with pytest.raises(Unreachable):
+            CALLS[case["call"]](wallet, 0)
+
+
 @cases("replies.json")
 def test_a_reply_is_taken_only_if_it_names_what_was_asked(case: Any) -> None:
     with server_that_says(case["reply"], []) as url, WalletService(url, "token") as wallet:
-        if case["is_taken"]:
-            assert CALLS[case["call"]](wallet, 60)
-        else:
-            with pytest.raises(Unreachable):
-                CALLS[case["call"]](wallet, 0)
+        try_case(case, wallet)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@cases("replies.json")
+def test_each_case_holds_on_both_sides_of_a_fork(case: Any) -> None:
+    with server_that_says(case["reply"], []) as url, WalletService(url, "token") as wallet:
+        try_case(case, wallet)
+        child = multiprocessing.get_context("fork").Process(target=try_case, args=(case, wallet))
+        child.start()
+        try_case(case, wallet)
+        child.join()
+    assert child.exitcode == 0
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")
