@@ -6,7 +6,7 @@
 
 **Fix.** The journals that are given must show that they know all readers. One was the wallet's first in the head, one has seen the settlement, and every journal that any of them has heard of is among them. A journal's id comes from its folder's inode and birth time, so a restored backup is another journal that knows of its original. Partners note each other's ids. A journal with no id at its start has been served by an older release. Otherwise only `--credited` goes on.
 
-**Nearby.** A webhook posts only the coin at the account's own address, unless it is told more. Nothing missed the rest at a move. Now an account that has a webhook or a reader needs one for each balance.
+**Nearby.** A webhook posts only the coin at the account's own address, unless it is told more. Nothing missed the rest at a move. Now an account that has a webhook or a reader needs one for each balance. A model tester also found, on real processes, that a token of the firm's file passed for a customer's if it had only sub-accounts. Only an issued token does now.
 
 **Options.** Refusing every account that has money and no known reader needs no ids. But each wallet that only pays would then need `--credited`, and operators would give it by habit. It would also miss a second reader. Having each journal enter itself in the book would be whole, but a standby writes no links, and nobody does after a settlement.
 

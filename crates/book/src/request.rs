@@ -7,7 +7,7 @@ use crate::{Ending, IdHash, Order, Scope, SeriesId};
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
 
-/// The hash of a token of the wallet's file.
+/// The hash of a token. That of an order is one of the wallet's file.
 pub type Caller = [u8; 32];
 
 #[derive(Debug, Clone, PartialEq, Eq)]

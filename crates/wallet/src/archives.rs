@@ -25,6 +25,22 @@ pub struct Archived {
     pub settled_ms: u64,
 }
 
+/// Has the cache read these accounts' ids from the archives.
+pub fn list_in(
+    cache: &mut headwater_book::Cache<crate::Store>,
+    archives: &[Archived],
+    accounts: &[headwater_format::Address],
+) -> Result<()> {
+    use headwater_book::{Scope, Source};
+    for &Archived { head, .. } in archives {
+        for &account in accounts {
+            cache.list_source(Source::Memos(Scope { head, account }))?;
+            cache.list_source(Source::Book(Scope { head, account }))?;
+        }
+    }
+    Ok(())
+}
+
 pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
     let rows = archives
         .iter()

@@ -17,7 +17,7 @@ use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
 
 use crate::webhook::Webhook;
-use crate::{Journal, Node, RemoteWallet, Verifier, keys};
+use crate::{Journal, Node, RemoteWallet, Verifier, cursors, keys};
 
 const DEFAULT_PORT: u16 = 7403;
 /// The record of each is read in turn. Sub-accounts do not count.
@@ -115,6 +115,8 @@ struct AccountFiles {
     /// It has paid no id in an earlier head.
     #[serde(default)]
     new: bool,
+    /// A cursor before which its feed has nothing. One of another head does not count.
+    feed_from: Option<String>,
 }
 
 /// A checked configuration, with its keys and tokens read.
@@ -127,6 +129,9 @@ pub struct Setup {
     pub(crate) api: ServerConfig,
     pub verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
+    /// The accounts that are `new`, and those that have a `feed_from` with its snapshot.
+    pub(crate) new_accounts: BTreeSet<String>,
+    pub(crate) feed_starts: BTreeMap<String, u64>,
     pub(crate) remotes: Remotes,
 }
 
@@ -171,8 +176,23 @@ impl Setup {
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
         let is_needed = file.accounts.values().any(|it| it.owner.is_some() && it.address.is_none());
         let remembered = if is_needed { keys::remembered(&journal)? } else { BTreeMap::new() };
+        let (mut new_accounts, mut feed_starts) = (BTreeSet::new(), BTreeMap::new());
         for (name, account) in file.accounts {
             let is_new = account.new;
+            new_accounts.extend(is_new.then(|| name.clone()));
+            if let Some(cursor) = &account.feed_from {
+                ensure!(
+                    cursors::is_marked(cursor),
+                    "`accounts.{name}.feed_from`: give it as a move has printed it"
+                );
+                match cursors::read_incoming(cursor, head) {
+                    Ok(first) => _ = feed_starts.insert(name.clone(), first.snapshot),
+                    Err(error) => ensure!(
+                        error.code == cursors::of_other_head().code,
+                        "`accounts.{name}.feed_from` is no cursor"
+                    ),
+                }
+            }
             let signer = account.resolve(folder, head, remembered.get(&name));
             let mut signer = signer.with_context(|| format!("`accounts.{name}`"))?;
             signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer)?;
@@ -183,7 +203,19 @@ impl Setup {
         }
         let disowned = file.disowned;
         let path = path.into();
-        Ok(Self { path, journal, head, named_payees, disowned, api, verifier, signers, remotes })
+        Ok(Self {
+            path,
+            journal,
+            head,
+            named_payees,
+            disowned,
+            api,
+            verifier,
+            signers,
+            new_accounts,
+            feed_starts,
+            remotes,
+        })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.

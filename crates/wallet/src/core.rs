@@ -1,5 +1,7 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
+#[cfg(test)]
+mod crowding;
 mod writers;
 
 use std::collections::{HashMap, VecDeque};

@@ -44,6 +44,10 @@ pub struct Account {
     pub sealing: Sealing,
     former_since: u64,
     pub formers: Vec<Address>,
+    /// Those that were given up before this head, and so have no feed in it.
+    earlier_formers: Vec<Address>,
+    /// Before this snapshot, a replaced key may have taken back what it paid in.
+    feed_from: u64,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
     tally: tokio::sync::Mutex<surplus::Tally>,
@@ -53,6 +57,8 @@ impl Account {
     pub fn new(
         &Signer { address, ref formers, since, former_since, ref key, .. }: &Signer,
         head: HeadId,
+        feed_from: u64,
+        earlier_formers: &[Address],
     ) -> Self {
         Self {
             address,
@@ -64,6 +70,8 @@ impl Account {
             },
             former_since,
             formers: formers.clone(),
+            earlier_formers: earlier_formers.into(),
+            feed_from,
             second_opinions: (Instant::now(), 0).into(),
             tally: Default::default(),
         }
@@ -142,6 +150,7 @@ impl<'a> Feed<'a> {
         };
         for (former, end) in &mut ends {
             *end = late_sweep.as_ref().filter(|it| it.from == *former).map(|it| it.last).max(*end);
+            end.take_if(|_| account.earlier_formers.contains(former));
             *former = address_of(part.of(*former));
         }
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
@@ -309,7 +318,7 @@ impl<'a> Feed<'a> {
                 Incoming::of(it, (self.name, &formers), &self.service.manifest(), has_memos)
             }));
         }
-        payments.retain(|it| it.at.snapshot <= through);
+        payments.retain(|it| (self.account.feed_from..=through).contains(&it.at.snapshot));
         if let Some(sweep) = &self.late_sweep {
             payments.retain(|it| !sweep.leaves_out(it.address, it.at.snapshot, it.entry));
         }

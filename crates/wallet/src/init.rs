@@ -2,6 +2,8 @@
 
 mod adoption;
 mod credited;
+mod early_spends;
+mod heritage;
 mod revived_keys;
 
 use std::collections::BTreeSet;
@@ -9,7 +11,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{Note, Scope, Source};
+use headwater_book::Note;
 use headwater_files::fingerprint;
 use headwater_format::{Address, HeadId, HeaderRef};
 use headwater_reconcile::Archive;
@@ -23,7 +25,7 @@ use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
-use crate::{Journal, Node, Setup, Time, keys, learnt, readers};
+use crate::{Due, Journal, Node, Setup, Time, keys, learnt, readers};
 pub use credited::Pockets;
 
 const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
@@ -78,6 +80,10 @@ pub(crate) struct Legacy {
     unused: Vec<Address>,
     /// Accounts whose ids from a head before that are in none of these parts.
     incomplete: Vec<Address>,
+    /// The same, by the old journals' own word.
+    lacking: Vec<Address>,
+    /// Only a move has these.
+    pub due: Vec<Due>,
 }
 
 struct OldJournal {
@@ -99,11 +105,17 @@ impl Legacy {
         self.archived.iter().find(|it| it.head == head)
     }
 
-    /// Whether the end of the old book is in none of its parts.
+    /// Whether the end of an old book is in none of its parts.
     pub fn is_stale(&self) -> bool {
-        let lacks_end =
-            |it: &OldJournal| !it.is_whole && self.archive_of(it.contents.head).is_none();
-        self.settled.is_some() && self.journals.last().is_some_and(lacks_end)
+        let stands_in = |whole: &OldJournal, other: &OldJournal| {
+            whole.is_whole
+                && (other.accounts.is_empty() || !whole.accounts.is_disjoint(&other.accounts))
+        };
+        let lacks_end = |it: &OldJournal| {
+            !self.journals.iter().any(|whole| stands_in(whole, it))
+                && self.archive_of(it.contents.head).is_none()
+        };
+        self.settled.is_some() && self.journals.iter().any(lacks_end)
     }
 
     /// Those whose books it has, if the file lists these.
@@ -115,7 +127,7 @@ impl Legacy {
             .chain(&self.unused)
             .copied()
             .chain(archived)
-            .filter(|it| !self.incomplete.contains(it))
+            .filter(|it| !self.incomplete.contains(it) && !self.lacking.contains(it))
             .collect()
     }
 
@@ -196,6 +208,7 @@ impl Setup {
             legacy.unused.extend(unused);
             legacy.incomplete.extend(incomplete);
         }
+        legacy.lacking = self.lacking_in(&legacy)?;
         Ok(legacy)
     }
 
@@ -264,6 +277,10 @@ impl Setup {
         Journal::create(&self.journal, self.head, |folder, cache| {
             self.note_past(folder, &legacy)?;
             readers::begin(folder, is_first)?;
+            let earlier = self.earlier_heads(&legacy, is_first)?;
+            if earlier.settled_ms > 0 {
+                earlier.write(folder)?;
+            }
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
             for OldJournal { folder: old_folder, contents: mut old, .. } in legacy.journals {
                 // An order from after the settlement has not failed, and is paid here on a resend.
@@ -279,12 +296,7 @@ impl Setup {
                 tasks.extend(cache.inherit(self.head, &old.cache, old.tasks, legacy.settled)?);
             }
             cache.note_earlier_settlement(legacy.settled_ms)?;
-            for &Archived { head, .. } in &legacy.archived {
-                for account in self.listed() {
-                    cache.list_source(Source::Memos(Scope { head, account }))?;
-                    cache.list_source(Source::Book(Scope { head, account }))?;
-                }
-            }
+            archives::list_in(cache, &legacy.archived, &self.listed())?;
             learnt::save(folder, &self.verifier.learnt())?;
             archives::write(folder, &legacy.archived)?;
             Ok(tasks)

@@ -10,7 +10,7 @@ use headwater_files::Found;
 use headwater_format::{Address, Entry, HeadId};
 
 use crate::init::Legacy;
-use crate::{Journal, Outlook, Pockets, Records, Setup, doubled, keys};
+use crate::{Due, Journal, Outlook, Pockets, Records, Setup, doubled, keys};
 
 const PAST_FILE: &str = "past";
 const LOADS_FILE: &str = "loads";
@@ -71,6 +71,18 @@ pub fn lacks_ids_of(journal: &Path, Signer { address, formers, .. }: &Signer) ->
     })
 }
 
+/// For a journal that has lost its cache. Its book may never have adopted the old ids, so they are in
+/// doubt from now on, unless `archived` has them.
+pub fn forget_ids(journal: &Path, archived: &[HeadId]) -> Result<()> {
+    let file = journal.join(PAST_FILE);
+    match Found::<Origin>::of(doubled::read(&file))? {
+        Found::Is(origin) if origin.earlier_heads.iter().any(|it| !archived.contains(it)) => {
+            doubled::write(&file, &Origin { accounts: Vec::new(), ..origin })
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Setup {
     pub(crate) fn note_past(&self, journal: &Path, legacy: &Legacy) -> Result<()> {
         doubled::write(&journal.join(PAST_FILE), &self.origin(legacy))
@@ -91,10 +103,11 @@ impl Setup {
     pub async fn follow(
         &self,
         (old_head, records, pockets): (HeadId, &Records, &Pockets),
-        folders: &[PathBuf],
+        (folders, due): (&[PathBuf], Vec<Due>),
         credited: &[String],
     ) -> Result<Outlook> {
-        let legacy = self.legacy_in(folders, Some((old_head, records))).await?;
+        let mut legacy = self.legacy_in(folders, Some((old_head, records))).await?;
+        legacy.due = due;
         let under_way = self.loads_to_move(Vec::new())?.concat();
         self.require_all_credited((&legacy, pockets), credited, &under_way)?;
         let exists = Journal::is_in(&self.journal)?;
@@ -111,7 +124,7 @@ impl Setup {
             };
             let mut books = self.listed().into_iter().filter_map(|it| records.get(&it)?.book);
             if new.folders.iter().all(|it| old.folders.contains(it))
-                && books.all(|it| old.accounts.contains(&it))
+                && books.all(|it| old.accounts.contains(&it) || !new.accounts.contains(&it))
                 && (new.is_stale || !old.is_stale)
             {
                 return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });

@@ -20,7 +20,7 @@ use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::turns::Turns;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
+use crate::{EarlierHeads, Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -49,11 +49,17 @@ impl Service {
             disowned,
             api,
             verifier,
-            signers,
+            mut signers,
+            new_accounts,
+            feed_starts,
             remotes,
         } = setup;
-        let accounts =
-            signers.iter().map(|(name, it)| (name.clone(), Account::new(it, head))).collect();
+        let earlier_formers = EarlierHeads::read(&folder)?.formers;
+        let account = |(name, signer): (&String, _)| {
+            let feed_from = feed_starts.get(name).copied().unwrap_or(0);
+            (name.clone(), Account::new(signer, head, feed_from, &earlier_formers))
+        };
+        let accounts = signers.iter().map(account).collect();
         let role = if remotes.partner.is_some() { Role::Standby } else { Role::Service };
         let ((reloaded, remotes), file) = (watch::channel(remotes), path.clone());
         let trusting = verifier.clone();
@@ -64,6 +70,10 @@ impl Service {
             Ok(())
         })?;
         let (mut journal, contents) = Journal::open(&folder, head, &listed)?;
+        // Its cache may just have been set aside.
+        for (_, signer) in signers.iter_mut().filter(|it| !new_accounts.contains(it.0)) {
+            signer.lacks_old_ids = crate::moving::lacks_ids_of(&folder, signer)?;
+        }
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&folder, &mut damage)?;
         delivered.upgrade(&by_name, contents.old_addresses.iter().copied())?;

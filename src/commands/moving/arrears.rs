@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_format::{Address, Asset, Entry, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::{Archive, Chain};
-use headwater_wallet::Debt;
+use headwater_wallet::{Debt, Due, EarlierHeads, has_run};
 
 use super::carrier::Load;
 use super::estate::Estate;
@@ -21,25 +21,46 @@ impl Estate {
         owner: PublicKey,
         ledger: &LedgerClient,
     ) -> Result<()> {
-        for journal in journals {
-            for debt in Debt::all_in(journal)? {
-                // Signposts are set last.
-                let has_arrived =
-                    |it: &Address| self.records.contains_key(&it.signpost(debt.old_head.tag()));
-                if debt.accounts[0].owner != owner
-                    || debt.old_head == self.head()
-                    || debt.accounts.iter().any(has_arrived)
-                    || self.unfinished.contains(&debt)
-                {
-                    continue;
-                }
-                for entry in self.unpaid(&debt, archive, ledger).await? {
-                    *self.sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
-                }
-                self.unfinished.push(debt);
+        for debt in self.debts_in(journals, owner)? {
+            // Signposts are set last.
+            let has_arrived =
+                |it: &Address| self.records.contains_key(&it.signpost(debt.old_head.tag()));
+            if debt.accounts[0].owner != owner
+                || debt.old_head == self.head()
+                || debt.accounts.iter().any(has_arrived)
+                || self.unfinished.contains(&debt)
+            {
+                continue;
             }
+            for entry in self.unpaid(&debt, archive, ledger).await? {
+                *self.sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
+            }
+            self.unfinished.push(debt);
         }
         Ok(())
+    }
+
+    /// A move notes its debts just before its marks. For one that stopped earlier, all is still due.
+    fn debts_in(&mut self, journals: &[PathBuf], owner: PublicKey) -> Result<Vec<Debt>> {
+        let (mut debts, mut has_served) = (Vec::new(), false);
+        for journal in journals {
+            debts.extend(Debt::all_in(journal)?);
+            has_served |= has_run(journal)?;
+        }
+        for journal in journals {
+            for Due { account, key, debt } in EarlierHeads::read(journal)?.due {
+                self.due_keys.insert(account, key);
+                let has_begun = debts.iter().any(|it| it.accounts.contains(&account))
+                    || self.records.keys().any(|it| it.is_signpost_of(account));
+                match has_served {
+                    _ if has_begun || account.owner != owner => {}
+                    // The firm may have paid the balances in by hand.
+                    true => self.never_moved.extend(debt.balances.first().map(|_| account)),
+                    false => debts.push(debt),
+                }
+            }
+        }
+        Ok(debts)
     }
 
     async fn unpaid(

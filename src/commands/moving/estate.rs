@@ -8,7 +8,7 @@ use headwater_claim::final_state;
 use headwater_files::{ExitKit, KIT_FILE, fingerprint};
 use headwater_format::{Address, Asset, Entry, HeadId, Manifest, PublicKey};
 use headwater_reconcile::Archive;
-use headwater_wallet::{Debt, Records, Verifier};
+use headwater_wallet::{Debt, Due, Records, Verifier};
 
 use super::marks::Departure;
 use crate::output::Output;
@@ -21,6 +21,12 @@ pub struct Estate {
     pub records: Records,
     /// The moves into this head that its end has cut short.
     pub unfinished: Vec<Debt>,
+    /// The keys that moves into this head were to set.
+    pub due_keys: BTreeMap<Address, Option<PublicKey>>,
+    /// Accounts that a wallet has served here though their move had not begun.
+    pub never_moved: BTreeSet<Address>,
+    /// As `sums`, for the wallet's other owners.
+    others_sums: BTreeMap<(Address, Asset), u64>,
 }
 
 impl Estate {
@@ -55,16 +61,42 @@ impl Estate {
 
         out.progress(format_args!("rebuilding snapshot {} of the old head", last.number));
         let state = final_state(&manifest, &last, data, archive.as_ref())?;
-        let offers = state.offers_made_by(&owner, None, usize::MAX).0;
-        let spendable = (manifest.units().into_iter())
-            .flat_map(|unit| state.addresses(&owner, unit.asset, None, usize::MAX).0);
-        let mut sums = BTreeMap::<(Address, Asset), u64>::new();
-        for entry in spendable.chain(offers.iter().map(|it| it.entry)) {
-            *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
-        }
         let owners = BTreeSet::from_iter(listed.iter().map(|it| it.owner));
+        let mut sums = BTreeMap::<(Address, Asset), u64>::new();
+        for owner in &owners {
+            let offers = state.offers_made_by(owner, None, usize::MAX).0;
+            let spendable = (manifest.units().into_iter())
+                .flat_map(|unit| state.addresses(owner, unit.asset, None, usize::MAX).0);
+            for entry in spendable.chain(offers.iter().map(|it| it.entry)) {
+                *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
+            }
+        }
+        let (sums, others_sums) = sums.into_iter().partition(|it| it.0.0.owner == owner);
         let records = owners.into_iter().flat_map(|it| state.records_of(it)).collect();
-        Ok(Self { manifest, snapshot: last.number, sums, records, unfinished: Vec::new() })
+        let (snapshot, (unfinished, due_keys, never_moved)) = (last.number, Default::default());
+        Ok(Self {
+            manifest,
+            snapshot,
+            sums,
+            records,
+            unfinished,
+            due_keys,
+            never_moved,
+            others_sums,
+        })
+    }
+
+    /// For accounts of any of the wallet's owners.
+    pub fn due_to(&self, accounts: impl Iterator<Item = Address>) -> Vec<Due> {
+        let due = |account: Address| {
+            let (mut debt, others) = (self.debt_to(&[account]), self.others_sums.iter());
+            let others =
+                others.map(|(&(address, asset), &amount)| Entry { amount, address, asset });
+            debt.balances
+                .extend(others.filter(|it| it.amount > 0 && it.address.account() == account));
+            Due { account, key: self.last_key(account), debt }
+        };
+        accounts.map(due).collect()
     }
 
     /// One for each address and asset. An open offer counts as its maker's.
@@ -75,7 +107,8 @@ impl Estate {
     }
 
     pub fn last_key(&self, account: Address) -> Option<PublicKey> {
-        self.records.get(&account).map_or(account.account, |it| it.key)
+        let set_here = self.records.get(&account).filter(|it| it.rekeys > 0).map(|it| it.key);
+        set_here.or(self.due_keys.get(&account).copied()).unwrap_or(account.account)
     }
 
     /// Those from the heads before this one too. This head's is the first.

@@ -139,9 +139,12 @@ impl<'a> Marks<'a> {
     }
 
     async fn traces(&self) -> Result<Traces> {
-        let settled = self.ledger.head(self.old_head).await?.and_then(|it| it.settled_height);
-        let (mut next, tip) =
-            (settled.context("the old head has not settled")?, self.ledger.info().await?.height);
+        let tip = self.ledger.info().await?.height;
+        let mut next = tip;
+        for head in BTreeSet::from_iter(self.departures.iter().map(|it| it.0)) {
+            let settled = self.ledger.head(head).await?.and_then(|it| it.settled_height);
+            next = next.min(settled.context("the old head has not settled")?);
+        }
         let mut traces = Traces::default();
         while next <= tip {
             let blocks = self.ledger.blocks(next).await?;

@@ -84,15 +84,20 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let marks = marks.check(args.first_move, out).await?;
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
     let pockets = estate.balances(|_| true).iter().map(|it| (it.address, it.asset)).collect();
-    let outlook =
-        setup.follow((old_head, &estate.records, &pockets), &folders, &args.credited).await?;
+    let outlook = setup
+        .follow(
+            (old_head, &estate.records, &pockets),
+            (&folders, estate.due_to(setup.addresses().into_values())),
+            &args.credited,
+        )
+        .await?;
     let set_signposts = async |account| {
         for signpost in estate.signposts(account) {
             first_rekey(&member, &key, (signpost, None), out).await?;
         }
         anyhow::Ok(())
     };
-    let mut unmoved = Vec::new();
+    let (mut unmoved, mut replaced) = (Vec::new(), Vec::new());
     for &account in &accounts {
         // Until then its first key is good again, though that may have been stolen.
         let last = estate.last_key(account);
@@ -117,7 +122,13 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
              have been replaced. Run `headwater rekey {account} --no-key`, then this command, and \
              then give the account its key"
         );
+        if last != account.account {
+            replaced.push(account);
+        }
         unmoved.push(account);
+    }
+    for account in replaced {
+        setup.require_no_early_spend(account).await?;
     }
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
@@ -181,6 +192,12 @@ fn report(
                  made, given as --after, says to whom. For a move by release 0.8.0 that paid nothing back, \
                  move from the head before instead, with --first-move";
     }
+    for account in &estate.never_moved {
+        text += &format!(
+            "\nan earlier move NEVER brought what {account} had into the old head, where the wallet then \
+             ran. Unless you paid that in yourself, it is still its owner's on the main ledger"
+        );
+    }
     if !others.is_empty() {
         text +=
             &format!("\nNOT moved, as they need their own owner's --key: {}", others.join(", "));
@@ -189,7 +206,7 @@ fn report(
         "earlier_head": estate.head(), "snapshot": snapshot, "accounts": own, "not_moved": others,
         "balances": count, "amount": amount.to_string(), "assets": assets,
         "at_other_addresses": { "amount": rest_amount.to_string(), "assets": rest_assets },
-        "old_journal_is_stale": outlook.is_stale,
+        "old_journal_is_stale": outlook.is_stale, "never_moved_before": estate.never_moved,
     });
     out.result(&value, format_args!("{text}{outlook}"));
 }

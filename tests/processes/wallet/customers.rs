@@ -172,3 +172,23 @@ async fn a_token_ends_for_good_once_its_address_is_a_former_one() {
         assert_eq!(reply["error"]["code"], "unauthorized", "{reply}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_account_voids_no_token_though_old_history_is_gone() {
+    let (mut firm, liar) = super::lies::firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    let (token, prefix) = customer(&firm).await;
+    pay_in(&firm, firm.account.sub_account(7), "funds").await;
+    firm.pay("before", 1).await;
+    firm.process.stop().await.unwrap();
+    liar.tell(super::liar::Lie::Pruned(firm.net.send(0, 1, 1).await));
+    super::desk::Desk::new(&firm.net, firm.folder.path()).account("till", 0).await;
+    let mut config = firm.config.clone();
+    config["accounts"]["till"] = json!({ "key": "../till.key" });
+    firm.restart_with(&config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    let order = json!({ "id": prefix + "a", "to": firm.payee, "amount": "1" });
+    let report = ask(&firm, &token, Method::POST, "/v1/payments?wait_ms=60000", &order).await;
+    assert_eq!(report["status"], "saved", "{report}");
+}

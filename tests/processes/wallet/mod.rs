@@ -19,6 +19,7 @@ mod journals;
 mod keys;
 mod lagging_gateways;
 mod lapses;
+mod later_heads;
 pub mod liar;
 mod lies;
 mod limits;

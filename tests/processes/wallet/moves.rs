@@ -410,3 +410,19 @@ async fn no_payment_is_left_behind_unposted() {
     assert_fails(&firm.home_with("wider", &config), &command, "--credited till");
     run(&home, &command);
 }
+
+#[tokio::test]
+async fn one_wallets_whole_journal_does_not_hide_that_anothers_is_stale() {
+    let (firm, mut config, _) = super::next_heads::firm_of_two_heads().await;
+    write_key(&firm.folder.path().join("till.key"), &SecretKey::generate()).unwrap();
+    let (mut other, till) = (firm.config.clone(), json!({ "key": "../till.key" }));
+    other["accounts"] = json!({ "till": till });
+    let other = firm.serve("other", &other, |home| _ = run(home, "wallet init --first")).await;
+    other.pay("own", 1).await;
+    other.process.stop().await.unwrap();
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    config["accounts"]["till"] = till;
+    let init = "wallet init --after ../first/journal --after ../other/journal --credited till";
+    assert_eq!(run(&firm.home_with("next", &config), init)["old_journal_is_stale"], true);
+}

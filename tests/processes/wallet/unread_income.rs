@@ -112,3 +112,20 @@ async fn no_payment_is_left_behind_by_the_reader_of_a_second_wallet_that_is_no_p
     let made = try_run(&firm.home_with("next", &config), INIT);
     assert!(made.is_err(), "known issue: a move does not know a wallet that is no partner");
 }
+
+#[tokio::test]
+async fn a_token_of_the_file_is_a_reader_even_if_it_has_only_a_sub_account() {
+    let (firm, ..) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    let token = headwater_http::Token::create(&firm.folder.path().join("shop")).unwrap();
+    let grant =
+        json!({ "file": "../shop", "scope": "read", "accounts": [firm.account.sub_account(7)] });
+    let mut config = firm.config.clone();
+    config["api"]["tokens"].as_array_mut().unwrap().push(grant);
+    firm.restart_with(&config).await;
+    let url = format!("{}/v1/incoming?sub=7", firm.url.lock().unwrap());
+    reqwest::Client::new().get(url).bearer_auth(token.secret()).send().await.unwrap();
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "a reader of /v1/incoming");
+}

@@ -1,6 +1,8 @@
 //! A pending order ends with the token of the wallet's file that last sent it.
 //! See `journal/bugs/an-order-outlived-a-token-of-the-file.md`.
 
+use std::collections::BTreeMap;
+
 use headwater_format::Address;
 
 use super::Engine;
@@ -12,9 +14,23 @@ type MayPay = Box<dyn Fn(Caller, &Address) -> bool + Send>;
 pub struct Callers {
     may_pay: Option<MayPay>,
     unchecked: Vec<IdHash>,
+    /// How many pending ids each has that have no order.
+    cancellations: BTreeMap<Option<Caller>, usize>,
 }
 
 impl Callers {
+    pub fn count(&mut self, task: &Task, is_in: bool) {
+        if task.order.is_none() {
+            let count = self.cancellations.remove(&task.caller).unwrap_or(0);
+            let count = if is_in { count + 1 } else { count - 1 };
+            self.cancellations.extend((count > 0).then_some((task.caller, count)));
+        }
+    }
+
+    pub fn cancellations_of(&self, caller: Option<Caller>) -> usize {
+        self.cancellations.get(&caller).copied().unwrap_or(0)
+    }
+
     pub fn note_task(&mut self, task: &Task) {
         self.unchecked.extend(task.caller.map(|_| task.key));
     }

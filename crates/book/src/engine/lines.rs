@@ -209,6 +209,7 @@ impl<R: Rows> Engine<R> {
         }
         let Open { task, arrival, line, pocket, seems_expired, .. } = open;
         self.tokens.count(task, is_in);
+        self.callers.count(task, is_in);
         let key = is_in.then_some(task.key);
         let is_dealt_with = line.is_signed() || (*seems_expired && open.is_resting());
         if let Some(last) = task.valid_until.filter(|_| task.verdict.is_none() && !is_dealt_with) {

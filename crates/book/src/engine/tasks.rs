@@ -231,13 +231,12 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// One address must not take the room of all.
+    /// One address, or one caller's cancellations, must not take the room of all.
     pub(super) fn is_full_for(&self, task: &Task, more: usize) -> bool {
-        let purse = task.order.as_ref().and_then(|it| self.lines.purses.get(&it.pocket()));
-        let own = purse
-            .map_or(if task.order.is_some() { 0 } else { self.lines.verdicts.len() }, |it| {
-                it.pending
-            });
+        let own = match &task.order {
+            Some(order) => self.lines.purses.get(&order.pocket()).map_or(0, |purse| purse.pending),
+            None => self.callers.cancellations_of(task.caller),
+        };
         self.open.len() + more > MAX_PENDING * if own + more <= FAIR_SHARE { 2 } else { 1 }
     }
 

@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use super::Legacy;
 use crate::last_keys::{self, LastKeys};
 use crate::questions::Members;
-use crate::{Node, Setup};
+use crate::{Due, EarlierHeads, Node, Setup};
 
 impl Setup {
     /// It lacks each account of which neither an archive nor a journal that saw the settlement tells.
@@ -23,6 +23,16 @@ impl Setup {
         if let Some(records) = archive.map(|it| it.open()?.records()).transpose()? {
             let last = |it: Address| (it, records.get(&it).map_or(it.account, |record| record.key));
             keys.extend(self.listed().into_iter().map(last));
+        }
+        // A move into that head may have stopped before it set the key.
+        for journal in &legacy.journals {
+            for Due { account, key, .. } in EarlierHeads::read(&journal.folder)?.due {
+                if key != account.account
+                    && keys.get(&account).is_none_or(|last| *last == account.account)
+                {
+                    keys.insert(account, key);
+                }
+            }
         }
         Ok(keys)
     }
@@ -61,6 +71,17 @@ impl Setup {
                 "the first key of `accounts.{name}`, which was replaced, can spend again in this head: \
                  run `headwater rekey {account} --new-key KEY` here, and then this command"
             );
+            // A move has looked already, and the wallet may have spent since.
+            let mut has_moved = false;
+            for head in legacy.heads() {
+                let ask = |it: Node| async move {
+                    verifier.has_moved(&it.client, account.named(head)).await
+                };
+                has_moved |= members.ask(ask).await?;
+            }
+            if !has_moved && record.key != first {
+                self.require_no_early_spend(account).await?;
+            }
         }
         Ok(())
     }

@@ -232,9 +232,6 @@ impl Contents {
             .or(heads.first().copied())
             .context("the journal does not say which head it is for")?;
         heads.into_iter().try_for_each(|found| check_head(folder, found, head))?;
-        if found.is_none() {
-            cache.begin(head)?;
-        }
         let archives = match Found::of(archives::read(folder))? {
             Found::Is(archives) => archives,
             Found::Missing => Vec::new(),
@@ -243,7 +240,17 @@ impl Contents {
                 Vec::new()
             }
         };
-        // A cache that was set aside has lost this.
+        if found.is_none() {
+            crate::moving::forget_ids(folder, &Vec::from_iter(archives.iter().map(|it| it.head)))?;
+            cache.begin(head)?;
+            if let Kind::Service(accounts) = kind {
+                archives::list_in(&mut cache, &archives, accounts)?;
+            }
+        }
+        // A cache that was set aside has lost these.
+        if let settled_ms @ 1.. = crate::EarlierHeads::read(folder)?.settled_ms {
+            cache.note_earlier_settlement(settled_ms)?;
+        }
         archives.iter().try_for_each(|it| cache.note_earlier_settlement(it.settled_ms))?;
         Ok(Self {
             head,

@@ -156,7 +156,7 @@ async fn list_incoming(
         Some(cursor) => feed.places_in(cursor)?,
     };
     // A customer's own reading credits nobody.
-    let is_firms = grant.accounts().is_none_or(|all| all.iter().any(|it| !it.is_sub_account()));
+    let is_firms = service.sub_accounts.origin(&grant).is_none();
     let (account, token) = (service.accounts[name].address, grant.token());
     let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
     if let Some(reader) = &reader {

@@ -138,6 +138,7 @@ async fn cancel(
         }
     }
     let mut request = query.request(id, Action::Cancel);
+    request.caller = Some(grant.token().to_bytes());
     request.created_at_ms.take_if(|_| !grant.may_create(&request.id));
     service.take(&grant, request, query.wait_ms).await
 }

@@ -1,0 +1,64 @@
+//! What a new journal must know of the heads before the last, and of addresses that were given up there.
+
+use anyhow::Result;
+use headwater_format::Address;
+
+use super::{Legacy, OldJournal};
+use crate::archives::Archived;
+use crate::moving::lacks_ids_of;
+use crate::{EarlierHeads, Setup};
+
+impl Setup {
+    /// An account that joined a journal late has none of its ids from earlier heads there.
+    pub(super) fn lacking_in(
+        &self,
+        Legacy { journals, archived, .. }: &Legacy,
+    ) -> Result<Vec<Address>> {
+        let mut lacking = Vec::new();
+        let is_earlier =
+            |archive: &Archived| journals.iter().all(|it| it.contents.head != archive.head);
+        if journals.is_empty() || archived.iter().any(is_earlier) {
+            return Ok(lacking);
+        }
+        for signer in self.signers.values() {
+            let own = || signer.formers.iter().copied().chain([signer.address]);
+            let has_it = |journal: &OldJournal| own().any(|it| journal.accounts.contains(&it));
+            let mut lacks = true;
+            for journal in journals.iter().filter(|it| has_it(it) || !journals.iter().any(has_it)) {
+                lacks &= lacks_ids_of(&journal.folder, signer)?;
+            }
+            lacking.extend(own().filter(|_| lacks));
+        }
+        Ok(lacking)
+    }
+
+    pub(super) fn earlier_heads(&self, legacy: &Legacy, is_first: bool) -> Result<EarlierHeads> {
+        let mut new = EarlierHeads {
+            settled_ms: legacy.settled_ms,
+            formers: Vec::new(),
+            due: legacy.due.clone(),
+        };
+        for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {
+            new = EarlierHeads::read(&journal.folder)?;
+            new.settled_ms = new.settled_ms.max(legacy.settled_ms);
+        }
+        // Once a wallet has run in this head, an account of the last may have been given up here.
+        let was_former = |address: &&Address| {
+            let lacks_it =
+                |it: &OldJournal| !it.accounts.is_empty() && !it.accounts.contains(address);
+            let had_heir = |it: &OldJournal| {
+                self.signers.values().any(|heir| {
+                    heir.formers.contains(address) && it.accounts.contains(&heir.address)
+                })
+            };
+            is_first
+                || legacy
+                    .journals
+                    .iter()
+                    .any(|it| legacy.settled.is_some() && lacks_it(it) && had_heir(it))
+        };
+        let formers = self.signers.values().flat_map(|it| &it.formers);
+        new.formers.extend(formers.filter(|_| legacy.settled_ms > 0).filter(was_former));
+        Ok(new)
+    }
+}

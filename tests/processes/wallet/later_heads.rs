@@ -1,0 +1,158 @@
+//! What was true of an account in one head is not forgotten in the next, or in the one after.
+
+use std::path::Path;
+
+use headwater_devnet::Spec;
+use headwater_files::write_key;
+use headwater_format::{Address, Output, SecretKey};
+use headwater_wallet::Time;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::feeds::{listed, names};
+use super::firm::{FUNDS, Firm, dead_url, init};
+use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
+use crate::support::*;
+
+async fn firm_with_heads(count: usize) -> Firm {
+    Firm::prepare_in(Spec { heads: vec![2; count], ..spec(2) }, FUNDS).await.started().await
+}
+
+fn new_key(firm: &Firm, name: &str) -> SecretKey {
+    let key = SecretKey::generate();
+    write_key(&firm.folder.path().join(name), &key).unwrap();
+    key
+}
+
+/// It has replaced its account's key, and its first head has settled.
+async fn rekeyed_firm(heads: usize) -> Firm {
+    let mut firm = firm_with_heads(heads).await;
+    let key = new_key(&firm, "new.key").public();
+    firm.run_in(0, &format!("rekey {} --new-key {key} --key {}", firm.account, firm.owner_key()))
+        .unwrap();
+    firm.config["accounts"]["desk"] = json!({ "key": "../new.key", "address": firm.account });
+    firm.restart_with(&firm.config).await;
+    firm.pay("wage", 1).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    firm
+}
+
+#[tokio::test]
+async fn a_replaced_key_has_nothing_credited_that_it_took_back_before_the_move() {
+    let firm = rekeyed_firm(2).await;
+    firm.net.pay(NEXT, Output::new(1000, firm.account)).await.unwrap();
+    let thief =
+        format!("--from {} --key {}", firm.account, firm.folder.path().join("desk.key").display());
+    firm.run_in(1, &format!("pay {} 1000 {thief} --own-member", firm.payee)).unwrap();
+    let (mut config, command) = (firm.config_in(1), firm.move_from(0, "first"));
+    let refusal = try_run(&firm.home_with("refused", &config), &command).unwrap_err();
+    assert_fails(
+        &firm.home_with("ids", &config),
+        "wallet init --after ../first/journal",
+        "feed_from",
+    );
+    config["accounts"]["desk"]["feed_from"] = json!(refusal.split('"').nth(1).unwrap());
+    let wallet = firm.serve("next", &config, |home: &Path| _ = run(home, &command)).await;
+    assert_eq!(
+        names(&listed(&wallet, &mut "0".into()).await),
+        [format!("moved from head {:.16}", firm.head(0).to_string())]
+    );
+}
+
+#[tokio::test]
+async fn a_move_that_stopped_once_it_had_made_its_journal_is_taken_up_by_the_next() {
+    let firm = rekeyed_firm(3).await;
+    let (second, mut config) = (firm.net.plan().member(NEXT).api_url(), firm.config_in(1));
+    // The member stops proving anything once the journal is there.
+    let made = firm.folder.path().join("second/journal/orders");
+    let url = crate::relay::relay(second.to_string(), move |_, _, reply| {
+        if made.exists() {
+            *reply = json!({});
+        }
+    });
+    config["members"][0]["url"] = json!(url.await);
+    let (home, command) = (firm.home_with("second", &config), firm.move_from(0, "first"));
+    tokio::task::spawn_blocking(move || try_run(&home, &command)).await.unwrap().unwrap_err();
+    firm.close(1).await;
+    run(&firm.home_with("third", &firm.config_in(2)), &firm.move_from(1, "second"));
+    assert_eq!(firm.owned_in(2).await, FUNDS - 1);
+    let thief =
+        format!("--from {} --key {}", firm.account, firm.folder.path().join("desk.key").display());
+    let theft = firm.run_in(2, &format!("pay {} 1 {thief}", firm.payee)).unwrap_err();
+    assert!(theft.contains("key"), "{theft}");
+}
+
+#[tokio::test]
+async fn an_address_that_was_former_before_the_move_has_no_feed_after_it() {
+    let mut firm = firm_with_heads(2).await;
+    let (old, new) = (firm.account, Address::owner_only(new_key(&firm, "new.key").public()));
+    let hand_on = format!("rekey {old} --book {new} --key {}", firm.owner_key());
+    let thiefs = firm.serve("thiefs", &firm.config_in(1), init).await;
+    for (head, wallet) in [(0, &*firm), (1, &thiefs)] {
+        wallet.pay("any", 1).await;
+        wallet.process.stop().await.unwrap();
+        firm.run_in(head, &hand_on).unwrap();
+    }
+    firm.net.pay(NEXT, Output::new(1000, old)).await.unwrap();
+    firm.config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    firm.restart_with(&firm.config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    for name in ["next", "standby"] {
+        let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+        let wallet = firm.serve(name, &firm.config_in(1), after).await;
+        wallet.status_when(|it| it["role"] == "paying").await;
+        assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_second_move_keeps_the_doubt_about_an_account_that_joined_late() {
+    let mut firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let moving = |home: &Path| _ = run(home, &firm.move_from(0, "first"));
+    let second = firm.serve("second", &firm.config_in(1), moving).await;
+    new_key(&firm, "till.key");
+    firm.config["accounts"]["till"] = json!({ "key": "../till.key", "owner": firm.account.owner });
+    second.restart_with(&firm.config_in(1)).await;
+    second.status_when(|it| it["role"] == "paying").await;
+    let mut order = firm.order("late", 1);
+    (order["account"], order["created_at"]) = (json!("till"), json!(Time::now()));
+    firm.close(1).await;
+    super::moves::ended(&second, "/v1/payments", order.clone()).await;
+    second.process.stop().await.unwrap();
+    let moving = |home: &Path| _ = run(home, &firm.move_from(1, "second"));
+    let third = firm.serve("third", &firm.config_in(2), moving).await;
+    (order["id"], order["created_at"]) = (json!("invoice"), json!(Time(1)));
+    let is_answer = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+    let answer = third.until(Method::POST, "/v1/payments", &order, is_answer).await;
+    assert_eq!(answer["error"]["code"], "pruned", "{answer}");
+}
+
+#[tokio::test]
+async fn a_cache_that_is_lost_before_the_adoption_pays_no_old_id_again() {
+    let (made, (firm, mut config, _)) = (Time::now(), firm_of_two_heads().await);
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    config["members"][0]["url"] = json!(dead_url().await);
+    let home = firm.home_with("unheard", &config);
+    tokio::task::spawn_blocking(move || run(&home, "wallet init --after ../first/journal"))
+        .await
+        .unwrap();
+    let damage = |home: &Path| {
+        std::fs::rename(home.join("../unheard/journal"), home.join("journal")).unwrap();
+        std::fs::remove_dir_all(home.join("journal/cache")).unwrap();
+    };
+    let wallet = firm.serve("next", &firm.config_in(1), damage).await;
+    for id in ["wage", "not-in-the-file-of-orders"] {
+        let mut order = firm.order(id, 250);
+        order["created_at"] = json!(made);
+        let is_answer = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+        let answer = wallet.until(Method::POST, "/v1/payments", &order, is_answer).await;
+        assert!(answer["error"]["code"] == "pruned" || answer["status"] == "stopped", "{answer}");
+    }
+    assert_eq!(send_dated(&wallet, "new", Some(Time::now())).await["status"], "saved");
+}
