@@ -743,7 +743,7 @@ components:
     Address:
       description: >-
         Bech32m, with a checksum. In a request it may name this head; one that names another is a
-        `bad_request`. Replies have plain addresses.
+        `bad_request`, also if its account has moved here: only payers follow a move. Replies have plain addresses.
       type: string
       pattern: "^hw1[02-9ac-hj-np-z]+$"
     Transfer:

@@ -677,6 +677,7 @@ components:
         sub: { $ref: "#/components/schemas/Sub" }
         address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
         available: { $ref: "#/components/schemas/Balance", description: Only in the reply to a GET. Null if no member answers. }
+        assets: { type: [array, "null"], items: { $ref: "#/components/schemas/Sum" }, description: "The same for its balance in each other asset." }
         token_scope: { enum: [read, pay, null] }
         id_prefix: { type: string, description: Its token creates only ids that start with this. }
     TokenRequest:
@@ -755,6 +756,7 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         head_address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
         available: { $ref: "#/components/schemas/Amount", description: "Its balance, less what pending orders take. Its sub-accounts are not counted." }
+        assets: { type: [array, "null"], items: { $ref: "#/components/schemas/Sum" }, description: "Its saved balance in each other asset. Null if no member answers, or with `balances=false`." }
         key: { type: [string, "null"], description: The account key that the head has for it. }
         sub_accounts: { $ref: "#/components/schemas/Count", description: How many are open. }
         free_entries: { $ref: "#/components/schemas/Count" }

@@ -27,6 +27,7 @@ mod mates;
 mod moving;
 mod nodes;
 mod partner;
+mod plain_cursors;
 mod questions;
 #[cfg(test)]
 mod read_errors;

@@ -119,7 +119,7 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
         let (own, is_settled) = service.core.inspect(|it| (it.summary(), it.is_settled())).await?;
         let condition = service.core.members.link.borrow().condition;
         if let Ok(status) = &status {
-            let noted = service.readers.note_partner(status.journal_id.as_deref()).await;
+            let noted = note_partner(service, status).await;
             noted.inspect_err(|why| error!("{why:#}")).ok()?;
             partners_term = status.term;
             partners_book = if status.role == "paying" { status.book } else { partners_book };
@@ -178,6 +178,11 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
             }
         }
     }
+}
+
+async fn note_partner(service: &ServiceState, Status { journal_id, .. }: &Status) -> Result<()> {
+    service.readers.note_partner(journal_id.as_deref()).await?;
+    service.plain_cursors.note_partner(journal_id.is_none(), &service.core.members).await
 }
 
 /// So that a take-over posts little again.

@@ -14,6 +14,7 @@ use tracing::error;
 use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
+use crate::plain_cursors::PlainCursors;
 use crate::readers::Readers;
 use crate::routes::{room, router};
 use crate::state::ServiceState;
@@ -137,6 +138,7 @@ impl Service {
                 delivered,
                 sub_accounts,
                 readers: self.readers,
+                plain_cursors: PlainCursors::read(&self.folder)?,
                 reads: Turns::new(32),
                 hints: Turns::new(64),
                 requests: Turns::new(64),
@@ -160,6 +162,7 @@ impl Service {
                 _ = keys::follow_changes(&service, &path) => has_ended("following changes of key"),
                 _ = callers::follow_reloads(reloads, &service.core) => has_ended("following its tokens"),
                 () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
+                failed = service.plain_cursors.close(&service.core.members), if service.partner().is_none() => failed,
                 why = service.sub_accounts.failure() => Err(why),
                 failed = learnt::keep_saving(&self.folder, verifier) => failed,
             }

@@ -29,6 +29,7 @@ pub struct ServiceState {
     pub damage: Vec<String>,
     pub delivered: Delivered,
     pub readers: crate::readers::Readers,
+    pub plain_cursors: crate::plain_cursors::PlainCursors,
     pub sub_accounts: SubAccounts,
     /// Each read takes a connection to a member, and callers may have all the other files.
     pub reads: Turns,

@@ -373,11 +373,27 @@ async fn a_standby_hands_its_pending_trades_to_its_partner_unchanged() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a wallet's status shows only the coin")]
-async fn a_wallets_status_shows_every_asset() {
-    let pair = Pair::new().await;
-    let url = format!("{}/v1/status", pair.takers.url.lock().unwrap());
-    let reply = reqwest::Client::new().get(url).bearer_auth(&pair.takers.token).send().await;
-    let status = reply.unwrap().error_for_status().unwrap().text().await.unwrap();
-    assert!(status.contains("EUR"), "known issue: a wallet's status shows only the coin");
+async fn a_wallets_status_metrics_and_sub_accounts_show_every_asset() {
+    let Pair { firm, .. } = &Pair::new().await;
+    let sums = |it: &serde_json::Value| {
+        let all = it["assets"].as_array().unwrap().iter();
+        Vec::from_iter(all.map(|it| format!("{} {}", text(&it["amount"]), text(&it["code"]))))
+    };
+    let status = firm.status_when(|it| it["accounts"]["desk"]["assets"].is_array()).await;
+    assert_eq!(sums(&status["accounts"]["desk"]), [format!("{STOCK} EUR"), format!("{STOCK} BOND")]);
+
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
+    let bonds = Entry { amount: 5, address: firm.account.sub_account(8), asset: BOND };
+    firm.net.pay(member(0), bonds.into()).await.unwrap();
+    let has_all = |it: &serde_json::Value| (0..2).all(|at| it["sub_accounts"][at]["assets"].is_array());
+    let list = firm.until(Method::GET, "/v1/sub-accounts", &json!(null), has_all).await;
+    assert_eq!([0, 1].map(|at| sums(&list["sub_accounts"][at])), [["0 EUR", "0 BOND"], ["0 EUR", "5 BOND"]]);
+
+    let scrape = || async {
+        let url = format!("{}/metrics", firm.url.lock().unwrap());
+        let metrics = reqwest::Client::new().get(url).bearer_auth(&firm.token).send().await?.text().await?;
+        anyhow::ensure!(metrics.contains(&format!(r#"account="desk",asset="EUR"}} {STOCK}"#)), "{metrics}");
+        Ok(())
+    };
+    headwater_devnet::wait_for(None, scrape).await.unwrap();
 }

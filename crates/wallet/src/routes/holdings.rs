@@ -90,7 +90,7 @@ async fn offers(
 }
 
 impl ServiceState {
-    async fn balance(&self, address: Address, asset: Asset) -> anyhow::Result<u64> {
+    pub(super) async fn balance(&self, address: Address, asset: Asset) -> anyhow::Result<u64> {
         let returned = self.returned_at_end(address, asset).await?;
         let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
         let found = self.core.members.ask(ask).await?;

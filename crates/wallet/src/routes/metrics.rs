@@ -72,9 +72,14 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
         registry.register(name, help, ConstCounter::new(count));
     }
     let available = Family::<_, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
+    let balances = Family::<_, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
     for (name, account) in &status.accounts {
         // The encoder escapes nothing.
         let name = name.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        for sum in account.assets.iter().flatten() {
+            let labels = [("account", name.clone()), ("asset", sum.unit.code.clone())];
+            balances.get_or_create(&labels).set(sum.amount as f64);
+        }
         available.get_or_create(&[("account", name)]).set(account.available as f64);
     }
     registry.register(
@@ -82,6 +87,7 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
         "What an account has once all that is signed is saved",
         available,
     );
+    registry.register("asset_balance", "What an account has of an asset besides the coin, in its smallest unit", balances);
     let mut text = String::new();
     encode(&mut text, &registry).map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))

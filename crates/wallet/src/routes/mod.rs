@@ -6,6 +6,7 @@ mod lists;
 mod metrics;
 mod order_body;
 mod orders;
+mod other_assets;
 pub mod room;
 mod statement;
 mod status;
@@ -119,7 +120,7 @@ impl ServiceState {
     fn sealing(&self, grant: &Grant, name: &str) -> Sealing {
         let first_seen = self.core.members.verifier.first_seen().unwrap_or(u64::MAX);
         Sealing {
-            plain_through: grant.accounts().map(|_| first_seen),
+            plain_through: grant.accounts().map(|_| first_seen.max(self.plain_cursors.through())),
             ..self.accounts[name].sealing
         }
     }

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use headwater_book::{Counts, Funds, Refusal, Standing, Summary};
 use headwater_client::api::{Condition, ErrorCode};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, HeadAddress, HeadId, PublicKey, TransferId};
+use headwater_format::{Address, HeadAddress, HeadId, PublicKey, Sum, TransferId};
 use headwater_http::extract::Query;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use crate::{Node, Time, explain_refusal};
 /// In a stall no member gives a balance, and the status is wanted all the more.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(500);
 const REFRESH_PAUSE: Duration = Duration::from_millis(2);
-const BALANCES_AT_ONCE: usize = 32;
+pub const BALANCES_AT_ONCE: usize = 32;
 
 #[derive(Deserialize)]
 struct StatusQuery {
@@ -64,6 +64,7 @@ pub struct Account {
     pub head_address: HeadAddress,
     #[serde_as(as = "DisplayFromStr")]
     pub available: u128,
+    pub assets: Option<Vec<Sum>>,
     pub key: Option<PublicKey>,
     pub sub_accounts: usize,
     pub free_entries: usize,
@@ -155,7 +156,9 @@ impl ServiceState {
             let _ = timeout(BALANCE_PATIENCE, self.core.members.verifier.ask_ledger()).await;
         }
         let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
-        let funds = self.funds(&addresses, BALANCE_PATIENCE * u32::from(asks_balances)).await?;
+        let patience = BALANCE_PATIENCE * u32::from(asks_balances);
+        let (funds, assets) = tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
+        let funds = funds?.into_iter().zip(assets);
         let look = move |it: &mut Wallet| {
             let of = |address| {
                 (
@@ -182,7 +185,7 @@ impl ServiceState {
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let mut balances = self.balances.lock().expect("nothing panics under the lock");
         let accounts = accounts.into_iter().zip(funds).map(
-            |((address, record, formers, unlisted_formers), funds)| {
+            |((address, record, formers, unlisted_formers), (funds, assets))| {
                 let cursor = |address, part| self.delivered.get((address, part));
                 let former = |(it, _): (Address, _)| Some((it.to_string(), cursor(it, Part::Own)?));
                 balances.extend(funds.available.map(|it| (address, it)));
@@ -190,6 +193,7 @@ impl ServiceState {
                     address,
                     head_address: address.named(members.head),
                     available: balances.get(&address).copied().unwrap_or(0),
+                    assets,
                     key: record.map_or(address.account, |it| it.key),
                     sub_accounts: self.sub_accounts.count(address),
                     free_entries: funds.free_entries,

@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use headwater_book::{Refusal, Standing};
 use headwater_client::api::ErrorCode;
-use headwater_format::{Address, HeadAddress};
+use headwater_format::{Address, HeadAddress, Sum};
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_http::{Scope, Token};
@@ -62,6 +62,8 @@ struct Shown {
     address: HeadAddress,
     #[serde(skip_serializing_if = "Option::is_none")]
     available: Option<Option<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    assets: Option<Option<Vec<Sum>>>,
     token_scope: Option<Scope>,
     id_prefix: String,
 }
@@ -193,6 +195,7 @@ impl ServiceState {
             sub: address.number,
             address: address.named(self.core.members.head),
             available: None,
+            assets: None,
             token_scope,
             id_prefix: id_prefix(address),
         };
@@ -200,8 +203,11 @@ impl ServiceState {
     }
 
     async fn with_balances(&self, name: &str, addresses: Vec<Address>) -> Result<Vec<Shown>> {
-        let funds = self.funds(&addresses, super::status::BALANCE_PATIENCE * 10).await?;
-        let show = |(shown, funds): (Shown, headwater_book::Funds)| Shown {
+        let patience = super::status::BALANCE_PATIENCE * 10;
+        let (funds, assets) = tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
+        let funds = funds?.into_iter().zip(assets);
+        let show = |(shown, (funds, assets)): (Shown, (headwater_book::Funds, _))| Shown {
+            assets: Some(assets),
             available: Some(funds.available.map(|it| it.to_string())),
             ..shown
         };
