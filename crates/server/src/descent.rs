@@ -42,7 +42,7 @@ impl App {
         if known.edition() == 0 {
             return Ok(());
         }
-        let signers = certified.manifest_among(&known).filter(|it| !it.speaks_for(&known));
+        let signers = certified.manifest_among(&known).filter(|it| it.edition() < known.edition());
         let Some((signers, to)) = signers.zip(certified.reference()) else { return Ok(()) };
         if signers.speaks_for(&*self.manifest_in_force().await?) {
             return Ok(());

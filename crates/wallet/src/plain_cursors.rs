@@ -47,7 +47,9 @@ impl PlainCursors {
             _ => return Ok(()),
         };
         let file = self.file.clone();
-        spawn_blocking(move || doubled::write(&file, &through)).await?.context("cannot write the journal")?;
+        spawn_blocking(move || doubled::write(&file, &through))
+            .await?
+            .context("cannot write the journal")?;
         self.through.store(through, Relaxed);
         Ok(())
     }

@@ -52,3 +52,30 @@ async fn a_firm_that_has_left_shows_its_history_up_to_the_agreement() {
         );
     }
 }
+
+#[tokio::test]
+async fn old_receipts_verify_while_a_firm_with_new_keys_is_leaving() {
+    let net = Net::funded(spec(3)).await;
+    let paid = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();
+    let snapshot = net.save(member(0), &paid).await.unwrap();
+    let folder = net.folder(member(1));
+    let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
+    let approve = propose(&net, "keys.json", &format!("--card {}", card.display()));
+    let next_keys = "next_head_key = \"new-head.key\"\nnext_fuel_key = \"new-fuel.key\"\n";
+    edit_settings(&net, 1, |settings| format!("{next_keys}{settings}"));
+    fuel(&net, &folder.join("new-fuel.key")).await;
+    [1, 2].into_iter().for_each(|index| _ = at(&net, index, &approve).unwrap());
+    finish(&net, &approve, 0, 1).await;
+
+    let client = net.client(member(0)).unwrap();
+    let in_force = async || client.newest_manifest().await.unwrap().on_its_word();
+    let (manifest, approve) = (in_force().await, propose(&net, "leave.json", "--leave 1"));
+    at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
+    [0, 2].into_iter().for_each(|index| _ = at(&net, index, &approve).unwrap());
+    while let receipt = client.receipt(paid.id()).await
+        && in_force().await == manifest
+    {
+        assert_eq!(receipt.unwrap().verify(&manifest, None), Ok(snapshot));
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -380,19 +380,30 @@ async fn a_wallets_status_metrics_and_sub_accounts_show_every_asset() {
         Vec::from_iter(all.map(|it| format!("{} {}", text(&it["amount"]), text(&it["code"]))))
     };
     let status = firm.status_when(|it| it["accounts"]["desk"]["assets"].is_array()).await;
-    assert_eq!(sums(&status["accounts"]["desk"]), [format!("{STOCK} EUR"), format!("{STOCK} BOND")]);
+    assert_eq!(
+        sums(&status["accounts"]["desk"]),
+        [format!("{STOCK} EUR"), format!("{STOCK} BOND")]
+    );
 
     firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
     let bonds = Entry { amount: 5, address: firm.account.sub_account(8), asset: BOND };
     firm.net.pay(member(0), bonds.into()).await.unwrap();
-    let has_all = |it: &serde_json::Value| (0..2).all(|at| it["sub_accounts"][at]["assets"].is_array());
+    let has_all =
+        |it: &serde_json::Value| (0..2).all(|at| it["sub_accounts"][at]["assets"].is_array());
     let list = firm.until(Method::GET, "/v1/sub-accounts", &json!(null), has_all).await;
-    assert_eq!([0, 1].map(|at| sums(&list["sub_accounts"][at])), [["0 EUR", "0 BOND"], ["0 EUR", "5 BOND"]]);
+    assert_eq!(
+        [0, 1].map(|at| sums(&list["sub_accounts"][at])),
+        [["0 EUR", "0 BOND"], ["0 EUR", "5 BOND"]]
+    );
 
     let scrape = || async {
         let url = format!("{}/metrics", firm.url.lock().unwrap());
-        let metrics = reqwest::Client::new().get(url).bearer_auth(&firm.token).send().await?.text().await?;
-        anyhow::ensure!(metrics.contains(&format!(r#"account="desk",asset="EUR"}} {STOCK}"#)), "{metrics}");
+        let metrics =
+            reqwest::Client::new().get(url).bearer_auth(&firm.token).send().await?.text().await?;
+        anyhow::ensure!(
+            metrics.contains(&format!(r#"account="desk",asset="EUR"}} {STOCK}"#)),
+            "{metrics}"
+        );
         Ok(())
     };
     headwater_devnet::wait_for(None, scrape).await.unwrap();

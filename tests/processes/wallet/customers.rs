@@ -212,7 +212,9 @@ async fn a_plain_cursor_stays_good_if_an_older_partner_may_have_given_it() {
     firm.restart_with(&config).await;
     let file = firm.home.join("journal/plain-cursors");
     let other_than = async |old: &[u8]| {
-        let read = || async { Some(std::fs::read(&file)?).filter(|it| it != old).ok_or(anyhow::anyhow!("not yet")) };
+        let read = || async {
+            Some(std::fs::read(&file)?).filter(|it| it != old).ok_or(anyhow::anyhow!("not yet"))
+        };
         headwater_devnet::wait_for(None, read).await.unwrap()
     };
     let open = other_than(&[]).await;
@@ -224,6 +226,10 @@ async fn a_plain_cursor_stays_good_if_an_older_partner_may_have_given_it() {
     for (snapshot, is_good) in [(during, true), (after, false)] {
         let path = format!("/v1/incoming?from={snapshot}.1");
         let page = ask(&firm, &token, Method::GET, &path, &Value::Null).await;
-        assert_eq!((page["next"].is_string(), page["error"]["code"] != "conflict"), (is_good, is_good), "{page}");
+        assert_eq!(
+            (page["next"].is_string(), page["error"]["code"] != "conflict"),
+            (is_good, is_good),
+            "{page}"
+        );
     }
 }

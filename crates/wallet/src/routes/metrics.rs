@@ -87,7 +87,11 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
         "What an account has once all that is signed is saved",
         available,
     );
-    registry.register("asset_balance", "What an account has of an asset besides the coin, in its smallest unit", balances);
+    registry.register(
+        "asset_balance",
+        "What an account has of an asset besides the coin, in its smallest unit",
+        balances,
+    );
     let mut text = String::new();
     encode(&mut text, &registry).map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))

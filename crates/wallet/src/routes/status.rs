@@ -157,7 +157,8 @@ impl ServiceState {
         }
         let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
         let patience = BALANCE_PATIENCE * u32::from(asks_balances);
-        let (funds, assets) = tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
+        let (funds, assets) =
+            tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
         let funds = funds?.into_iter().zip(assets);
         let look = move |it: &mut Wallet| {
             let of = |address| {

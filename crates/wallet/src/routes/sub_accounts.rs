@@ -204,7 +204,8 @@ impl ServiceState {
 
     async fn with_balances(&self, name: &str, addresses: Vec<Address>) -> Result<Vec<Shown>> {
         let patience = super::status::BALANCE_PATIENCE * 10;
-        let (funds, assets) = tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
+        let (funds, assets) =
+            tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
         let funds = funds?.into_iter().zip(assets);
         let show = |(shown, (funds, assets)): (Shown, (headwater_book::Funds, _))| Shown {
             assets: Some(assets),
