@@ -11,4 +11,6 @@ A wallet used to drop all certificates of a batch but the last, and now also che
 
 History keeps a certificate about every 20 ms, and a withdrawal stays unpaid for ten blocks, so that certificate nearly always has it. If not, the line names both addresses.
 
+**Our regression.** A model tester of this fix got both addresses in most lines with `--own-member`. A node's excerpts leave out certificates, and now keep the first after any round that lists an unpaid withdrawal.
+
 **Test.** `a_withdrawals_line_names_the_address_that_the_ledger_pays`, which failed before. No test has a replaced payee in a list or in the wallet's statement.

@@ -101,6 +101,10 @@ impl Written {
     }
 
     fn check_times(&self) -> Result<()> {
+        ensure!(
+            self.closing.time().is_none() || self.lines_of_rounds().all(|it| it.time.is_some()),
+            "a line has no time"
+        );
         let [first, last] = [&self.opening, &self.closing].map(|it| (it.snapshot, it.time()));
         let lines = self.lines_of_rounds().map(|it| (it.snapshot, it.time));
         let stamps = [first].into_iter().chain(lines).chain([last]).filter(|it| it.1.is_some());

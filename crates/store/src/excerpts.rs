@@ -75,6 +75,7 @@ impl Database {
 
     /// From the first wanted round to a certificate, whose number it returns. It passes over one
     /// that the next wanted round follows closely, as signatures cost far more to check than headers.
+    /// But only the first one after a withdrawal is sure to show its payee.
     fn add_stretch(
         &self,
         mut wanted: &[u64],
@@ -82,13 +83,16 @@ impl Database {
         bytes: &mut Vec<u8>,
     ) -> Result<u64, HistoryError> {
         const NEAR_ROUNDS: u64 = 8;
-        let mut farthest = wanted[0];
+        let (mut farthest, mut has_unpaid) = (wanted[0], false);
         for number in wanted[0]..=at.saved {
             let is_wanted = wanted.first() == Some(&number);
             wanted = &wanted[usize::from(is_wanted)..];
             self.require_proven(number)?;
             let (outline, certificate) = self.opening(number)?;
-            let goes_on = bytes.len() < REPLY_BYTES
+            let withdrawals = outline.header.withdrawals;
+            has_unpaid |= is_wanted && withdrawals.first_unpaid < withdrawals.count;
+            let goes_on = !has_unpaid
+                && bytes.len() < REPLY_BYTES
                 && wanted.first().is_some_and(|next| *next <= number + NEAR_ROUNDS);
             let certificate = certificate.filter(|_| !goes_on);
             if is_wanted {
