@@ -234,14 +234,17 @@ fn move_strays(folder: &Path) -> io::Result<()> {
         .try_for_each(|it| numbered(&it.join("tables")).map(drop))
 }
 
-/// The store panics on a log that is a link or a folder, which would mark a sound cache as damaged.
+/// The store panics on a log that is a link, which would mark a sound cache as damaged.
 fn check_logs(folder: &Path) -> io::Result<()> {
     for entry in
         folder.try_exists()?.then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten()
     {
         let (path, kind) = entry.and_then(|it| Ok((it.path(), it.file_type()?)))?;
-        if path.extension().is_some_and(|it| it == "jnl") && !kind.is_file() {
-            return Err(io::Error::other(format!("{} is not a plain file", path.display())));
+        if path.extension().is_some_and(|it| it == "jnl") && kind.is_symlink() {
+            return Err(io::Error::other(format!(
+                "{} is a link, and must be a file",
+                path.display()
+            )));
         }
     }
     Ok(())
