@@ -1,12 +1,13 @@
 //! The cases that all three client libraries pass.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use headwater_client::Error;
-use headwater_client::service::{Order, Scope, WalletService};
+use headwater_client::service::{BatchItem, Order, Scope, WalletService};
 use headwater_format::HeadId;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::support::text;
@@ -56,4 +57,23 @@ async fn a_conflict_is_not_hidden_by_a_partner_that_is_down() {
     let wallet = WalletService::new(&urls.join(","), "token", None, HeadId([0xab; 32])).unwrap();
     let error = wallet.report(&Order { id: "mine".into(), ..Order::default() }).await.unwrap_err();
     assert_eq!(error.code(), Some(headwater_client::api::ErrorCode::Conflict));
+}
+
+#[tokio::test]
+async fn a_whole_batch_that_one_wallet_has_taken_is_not_called_refused() {
+    let batch = |status| {
+        let report =
+            json!({ "id": "mine", "status": status, "final": status == "saved", "message": "" });
+        (StatusCode::OK, json!({ "payments": [report] }).to_string())
+    };
+    let refusal = json!({ "error": { "code": "insufficient_funds", "message": "" } }).to_string();
+    let replies = Arc::new(Mutex::new(vec![(StatusCode::CONFLICT, refusal), batch("pending")]));
+    let next = move || async move { replies.lock().unwrap().pop().unwrap_or(batch("saved")) };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(next)).into_future());
+    let wallet = WalletService::new(&url, "token", None, HeadId([0xab; 32])).unwrap();
+    let orders = [Order { id: "mine".into(), ..Order::default() }];
+    let items = wallet.pay_whole(&orders, Instant::now() + Duration::from_secs(60)).await.unwrap();
+    assert!(matches!(&items[..], [BatchItem::Report(report)] if report.is_final));
 }

@@ -92,14 +92,24 @@ async fn a_second_process_with_the_same_key_fences_off_the_first() {
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 10 - 5 + 1);
 }
 
-/// Carries connections to `target` at 1.5 Mbit/s each way, and resets them all at each `reset`.
-async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
+/// Carries connections to `target` at 1.5 Mbit/s each way, and resets them all at each `reset`. It
+/// carries nothing while it `is_held`.
+async fn slow_link(
+    target: String,
+    reset: watch::Receiver<()>,
+    is_held: watch::Receiver<bool>,
+) -> String {
     const SLICE_BYTES: usize = 3_750;
-    async fn trickle(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> std::io::Result<()> {
+    async fn trickle(
+        mut from: OwnedReadHalf,
+        mut to: OwnedWriteHalf,
+        mut is_held: watch::Receiver<bool>,
+    ) -> std::io::Result<()> {
         let mut slice = vec![0; SLICE_BYTES];
         while let length @ 1.. = from.read(&mut slice).await? {
             tokio::time::sleep(Duration::from_millis(20) * length as u32 / SLICE_BYTES as u32)
                 .await;
+            is_held.wait_for(|it| !it).await.map_err(std::io::Error::other)?;
             to.write_all(&slice[..length]).await?;
         }
         Ok(())
@@ -111,10 +121,11 @@ async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
             let Ok(far) = TcpStream::connect(&target).await else { continue };
             let (near, far, mut reset) = (near.into_split(), far.into_split(), reset.clone());
             reset.mark_unchanged();
+            let is_held = is_held.clone();
             tokio::spawn(async move {
                 tokio::select! {
-                    _ = trickle(near.0, far.1) => {}
-                    _ = trickle(far.0, near.1) => {}
+                    _ = trickle(near.0, far.1, is_held.clone()) => {}
+                    _ = trickle(far.0, near.1, is_held) => {}
                     _ = reset.changed() => {}
                 }
             });
@@ -127,9 +138,10 @@ async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
 async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
     const TRANSFERS: u64 = 68;
     let (mut plan, reset) = (Plan::new(spec(2)).unwrap(), watch::Sender::new(()));
+    let is_held = watch::Sender::new(false);
     for (from, to) in [(0, 1), (1, 0)] {
         let address = plan.member(member(to)).peer_address();
-        let route = slow_link(address.clone(), reset.subscribe()).await;
+        let route = slow_link(address.clone(), reset.subscribe(), is_held.subscribe()).await;
         plan.member_mut(member(from)).routes.insert(address, route);
     }
     let net = Net::lay_out(plan);
@@ -150,8 +162,9 @@ async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
     let transfers: Vec<_> = (0..TRANSFERS).map(link).collect();
     let small = net.prepare(member(1), Output::new(1, address)).await.unwrap();
     let (mut sender, mut receiver) = client.stream().await.unwrap();
+    // Or a slow machine would save the first before the last is pending.
+    is_held.send_replace(true);
     sender.submit(&transfers).await.unwrap();
-    // On a slow machine, the first is saved before the last is pending.
     let mut latest = std::collections::BTreeMap::new();
     let mut until_all = async |is_wanted: fn(&Answer) -> bool| {
         while (latest.values().filter(|answer| is_wanted(answer)).count() as u64) < TRANSFERS {
@@ -163,8 +176,9 @@ async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
         }
     };
     let recovery = async {
-        until_all(|_| true).await;
+        until_all(|answer| *answer == Answer::Pending).await;
         reset.send_replace(());
+        is_held.send_replace(false);
         // With work of its own, the other member looks for silence four times as often.
         let saved = until_all(|answer| matches!(answer, Answer::Saved { .. }));
         tokio::join!(net.save(member(1), &small), saved).0.unwrap();

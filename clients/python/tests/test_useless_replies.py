@@ -235,3 +235,14 @@ def test_nor_is_it_after_a_settlement_while_the_partner_is_silent(node: Serve) -
     assert WalletService(urls, "token", head=head).pay(order).status == "failed"
     urls[0] = node(wallet_in(head, "cancelled", True))
     assert WalletService(urls, "token").pay(order).status == "cancelled"
+
+
+def test_a_whole_batch_that_one_wallet_has_taken_is_not_called_refused(node: Serve) -> None:
+    def batch(status: str) -> bytes:
+        report = {"id": "a", "status": status, "final": status == "saved", "message": ""}
+        return reply(200, payments=[report])
+
+    replies = iter([batch("pending"), error(409, "insufficient_funds")])
+    wallet = WalletService(node(lambda _: next(replies, batch("saved"))), "token")
+    [report] = wallet.pay_all([Order(id="a", amount=1, to=ADDRESS)], 30, whole=True)
+    assert report.model_dump()["status"] == "saved"

@@ -15,7 +15,7 @@ import {
   SubAccounts,
   SubAccountToken,
 } from "./customers.js";
-import { ensure, HeadwaterError } from "./errors.js";
+import { ApiError, ensure, HeadwaterError } from "./errors.js";
 import { Amount, Count, fromJson, Hex32 } from "./json.js";
 import { Nodes } from "./nodes.js";
 import { OneHead } from "./one-head.js";
@@ -418,7 +418,10 @@ export class WalletService {
         // A wallet that was replaced or cut off still reports, and only its partner can pay.
         this.#nodes.moveOn();
       } catch (error) {
-        const mayPass = error instanceof HeadwaterError && error.isTransient;
+        // The wallet that has taken a whole batch may come back, and pay it.
+        const isTaken =
+          last !== undefined && error instanceof ApiError && error.code === "insufficient_funds";
+        const mayPass = isTaken || (error instanceof HeadwaterError && error.isTransient);
         if (!mayPass || (performance.now() >= deadline && last === undefined)) throw error;
       }
       if (last !== undefined && performance.now() >= deadline) return last;

@@ -84,6 +84,16 @@ test("a batch turns to the partner that can pay", async (context) => {
   assert.equal(report.status, "saved");
 });
 
+test("a whole batch that one wallet has taken is not called refused", async (context) => {
+  const batch = (status) =>
+    reply(200, { payments: [{ id: "a", status, final: status === "saved", message: "" }] });
+  const replies = [batch("pending"), error(409, "insufficient_funds")];
+  const { wallet } = await nodes(context, (it) => (replies.shift() ?? batch("saved"))(it));
+  const orders = [{ id: "a", amount: 1n, to: address }];
+  const [report] = await wallet.payAll(orders, 30_000, { whole: true });
+  assert.equal(report.status, "saved");
+});
+
 test("a call's own time-out ends its wait for frozen nodes", async (context) => {
   for (const count of [1, 3]) {
     const { client, wallet } = await nodes(context, ...Array(count).fill(() => undefined));

@@ -9,7 +9,7 @@ use headwater_format::{
     SecretKey, Transfer, TransferId, Unproven, Witness, encode,
 };
 
-use crate::{Bar, IdHash, Listing, Pocket, Record, Refusal, Reply, Task, Wanted};
+use crate::{Bar, IdHash, Listing, OffersSaid, Pocket, Record, Refusal, Reply, Task, Wanted};
 
 /// An account. Its sub-accounts need no listing.
 #[derive(Clone)]
@@ -100,7 +100,7 @@ pub struct HeadStatus {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Question {
     Record(Address),
-    /// The links that follow `after`, which is in the snapshot `snapshot`. Zeros stand for the start.
+    /// The links that follow `after`, of which none is before `snapshot`. Zeros stand for the start.
     /// [`Event::Unreadable`] answers it too.
     Links {
         book: Scope,
@@ -125,6 +125,8 @@ pub enum Question {
         ticket: u64,
         address: Address,
         offers: Vec<Offered>,
+        /// Even if the member in use shows them all.
+        asks_all: bool,
     },
     Clock,
     /// Only a certificate that has this root over its accounts' records answers it.
@@ -151,10 +153,10 @@ pub enum Event {
     /// The question was about another head, and nothing at hand has its history.
     Unreadable,
     Entries(Pocket, Unproven<Listing>),
-    /// The open offers with the entries that were asked about, from behind the read barrier.
+    /// From behind the read barrier. The member in use is last.
     Offers {
         ticket: u64,
-        open: Unproven<Vec<Offered>>,
+        said: Unproven<Vec<OffersSaid>>,
     },
     /// The highest time of a saved header.
     Clock {
@@ -300,8 +302,8 @@ pub enum Notice {
     },
     /// The member's links form no chain. The shell should leave it.
     FalseLinks,
-    /// The member saves nothing that spends another's listing, so one of them lies. The shell
-    /// should leave it, which gives the other a turn to bear its listing out.
+    /// The member saves nothing that rests on another's word, so one of them lies. The shell
+    /// should leave it, which gives the other a turn to bear its word out.
     DisputedListing,
     /// An older release's journal had this, and history shows otherwise.
     Corrected(Box<Record>),

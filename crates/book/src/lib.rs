@@ -14,6 +14,7 @@
 //! A link can also *adopt* the ids of a book that can grow no more, or those of [older wallets](old).
 //! `docs/book.md` has the format.
 
+mod blame;
 mod cache;
 mod engine;
 mod flights;
@@ -30,10 +31,11 @@ mod purse;
 mod request;
 mod series;
 
+pub use blame::Teller;
 pub use cache::{Cache, Place, Rows};
 pub use engine::{Engine, LateSweep};
 pub use interface::*;
-pub use listing::{Coin, Coins, Listing, Wanted};
+pub use listing::{Coin, Coins, Listing, OffersSaid, Wanted};
 pub use note::{Digest, Note, Vouches};
 pub use order::{Kind, Order, Pocket};
 pub use payment::*;

@@ -1,8 +1,10 @@
-//! What a member says that a pocket has.
+//! What a member says that a pocket has, and which offers are open.
 
 use std::collections::BTreeSet;
 
-use headwater_format::EntryId;
+use headwater_format::{EntryId, Offered};
+
+use crate::Teller;
 
 /// They are ordered by amount.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,12 +36,16 @@ pub struct Wanted {
 #[derive(Debug, Clone, Default)]
 pub struct Listing {
     pub coins: Coins,
-    /// It has ended early, being worth [enough](Wanted::enough).
-    pub has_more: bool,
-    /// The shell's number for the member that gave it.
-    pub teller: usize,
-    /// That is also the member that gets the wallet's transfers.
-    pub is_in_use: bool,
+    /// The rest of the balance, if the listing has ended early, being worth [enough](Wanted::enough).
+    pub unlisted: u64,
+    pub teller: Teller,
+}
+
+/// What one member says is open, of the entries that it was asked about.
+#[derive(Debug, Clone)]
+pub struct OffersSaid {
+    pub teller: Teller,
+    pub open: Vec<Offered>,
 }
 
 impl Coins {

@@ -8,27 +8,32 @@ use std::collections::{BTreeMap, VecDeque};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Body, EntryId, Output, TransferId};
 
+use crate::blame::{Blames, TURNS_OF_A_LIAR, Teller};
 use crate::{Coin, Coins, IdHash, Listing, Pocket, Wanted};
 
 /// A link's tip is an input too.
 const MAX_COINS: usize = MAX_INPUTS - 1;
 /// With so many entries on their way, merges wait, so that they hold up no other pocket for long.
 const MAX_MOVING: usize = 65_536;
-/// An honest member also refuses its own listing, if another spender was quicker. So no order fails
-/// without a member's word until that has happened so many times in a row.
-const REFUSALS_OF_A_LIAR: usize = 3;
 
 #[derive(Default)]
 pub struct Purse {
     coins: Coins,
+    /// Those of them that the wallet's own transfers make.
+    made: Coins,
+    /// For each transfer on its way, what it spends on the teller's word alone, and the sum of those.
+    risks: VecDeque<u128>,
+    at_risk: u128,
     /// What is spent or made by transfers that a listing may or may not show, oldest first.
     moving: VecDeque<Coin>,
     /// So many of them were saved while a listing was on its way.
     landed: usize,
     asked: Option<Asked>,
     pub is_listed: bool,
-    /// See [`Listing::has_more`].
+    /// The listing has ended early.
     pub has_more: bool,
+    /// See [`Listing::unlisted`]. None if that may count entries which the purse has made.
+    unlisted: Option<u64>,
     /// The numbers of the last decisive listing, of the last that was not worth enough, and of the
     /// first that is good enough for those who wait.
     pub fresh: u64,
@@ -36,9 +41,10 @@ pub struct Purse {
     pub wanted: u64,
     /// What the next listing is to cover besides the pending orders.
     pub also_needed: u128,
-    pub teller: Teller,
-    /// Each teller that has refused its own listing since a transfer was last saved, and how often.
-    pub refusals: BTreeMap<usize, usize>,
+    /// Who gave the listing, and the count of the wallet's connections at that time.
+    pub teller: (Teller, u64),
+    /// Since a transfer was last saved.
+    pub blames: Blames,
     /// Orders that wait for their turn, by arrival.
     pub queue: BTreeMap<u64, IdHash>,
     pub is_in_turn: bool,
@@ -49,15 +55,6 @@ pub struct Purse {
     pub owed: u128,
     pub promised: u128,
     pub expiring: u128,
-}
-
-/// Who gave a purse its listing.
-#[derive(Clone, Copy, Default)]
-pub struct Teller {
-    pub member: usize,
-    pub is_in_use: bool,
-    /// The count of the wallet's connections at that time.
-    pub connection: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -81,6 +78,24 @@ fn made_at(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = 
 impl Purse {
     pub fn worth(&self) -> u128 {
         self.coins.worth()
+    }
+
+    /// None if it is not known.
+    pub fn balance(&self) -> Option<u128> {
+        self.unlisted.filter(|_| self.is_listed).map(|it| self.worth() + u128::from(it))
+    }
+
+    /// Whether a teller is in doubt, and nothing on its way would show this listing true.
+    pub fn is_untried(&self) -> bool {
+        !self.blames.is_empty() && self.moving.len() == self.landed
+    }
+
+    /// How much of its worth the head has borne out, and will have once all that is signed is saved.
+    pub fn proven(&self) -> (u128, u128) {
+        match self.teller.0.is_own {
+            true => (self.worth(), self.worth()),
+            false => (self.made.worth().saturating_sub(self.at_risk), self.made.worth()),
+        }
     }
 
     pub fn entries(&self) -> usize {
@@ -111,13 +126,12 @@ impl Purse {
         let enough = std::mem::take(&mut self.also_needed).saturating_add(self.owed + moving);
         let number = if is_decisive { number } else { 0 };
         self.asked = Some(Asked { enough, number, is_outdated: false });
-        let least = if is_decisive { REFUSALS_OF_A_LIAR } else { 1 };
-        let passed_over = self.refusals.iter().filter(|it| *it.1 >= least).map(|it| *it.0);
-        Wanted { enough, is_decisive, passed_over: passed_over.collect() }
+        let passed_over = self.blames.after(if is_decisive { TURNS_OF_A_LIAR } else { 1 });
+        Wanted { enough, is_decisive, passed_over }
     }
 
     pub fn list(&mut self, listing: Listing, connection: u64) {
-        let Listing { mut coins, has_more, teller: member, is_in_use } = listing;
+        let Listing { mut coins, unlisted, teller } = listing;
         if let Some(Asked { enough, number, is_outdated: false }) = self.asked.take() {
             if coins.worth() < enough {
                 self.decided = self.decided.max(number);
@@ -128,16 +142,19 @@ impl Purse {
                     false => _ = coins.remove(coin),
                 }
             }
-            (self.coins, self.has_more) = (coins, has_more);
+            self.made = self.made.sorted().intersection(coins.sorted()).copied().collect();
+            (self.coins, self.has_more) = (coins, unlisted > 0);
+            self.unlisted = (unlisted == 0 || self.moving.is_empty()).then_some(unlisted);
             (self.is_listed, self.fresh) = (true, self.fresh.max(number));
-            self.teller = Teller { member, is_in_use, connection };
+            self.teller = (teller, connection);
         }
-        self.land(0);
+        self.drop_landed();
     }
 
     /// Nothing of its own is on its way any more, and it needs a new listing.
     pub fn forget(&mut self) {
         (self.coins, self.moving, self.landed) = Default::default();
+        (self.made, self.risks, self.at_risk) = Default::default();
         (self.is_listed, self.fresh, self.decided) = (false, 0, 0);
         self.asked.iter_mut().for_each(|it| it.is_outdated = true);
     }
@@ -165,13 +182,17 @@ impl Purse {
         id: TransferId,
         body: &Body,
     ) -> usize {
-        let before = self.moving.len();
+        let (before, mut risk) = (self.moving.len(), 0);
         for coin in inputs {
             assert!(self.coins.remove(coin), "an entry is spent twice");
             self.moving.push_back(*coin);
+            risk += if self.made.remove(coin) { 0 } else { u128::from(coin.amount) };
         }
+        self.risks.push_back(risk);
+        self.at_risk += risk;
         for coin in made_at(pocket, id, body) {
             self.coins.insert(coin);
+            self.made.insert(coin);
             self.moving.push_back(coin);
         }
         self.moving.len() - before
@@ -180,6 +201,11 @@ impl Purse {
     /// Its oldest transfer is saved, for which [`Self::launch`] gave this count.
     pub fn land(&mut self, moves: usize) {
         self.landed += moves;
+        self.at_risk -= self.risks.pop_front().expect("it was launched");
+        self.drop_landed();
+    }
+
+    fn drop_landed(&mut self) {
         if !self.is_asked() {
             self.moving.drain(..std::mem::take(&mut self.landed));
         }

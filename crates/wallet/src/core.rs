@@ -304,7 +304,9 @@ fn report(notice: Notice, outlets: &Outlets) {
             outlets.caught.send_replace(Some(Caught { member: None, lie }));
         }
         Notice::DisputedListing => {
-            let lie = lie("it refuses entries that another member lists, so one of the two lies");
+            let lie = lie(
+                "it refuses entries or an offer that another member lists, so one of the two lies",
+            );
             outlets.caught.send_replace(Some(Caught { member: None, lie }));
         }
         Notice::Corrected(old) => error!("{}", explain_correction(&old)),

@@ -2,12 +2,13 @@
 
 mod book;
 mod commands;
-mod feeds;
+mod contact;
 mod ledger_word;
 mod manifests;
 mod pace;
 mod payees;
 mod recent;
+mod sayings;
 mod scans;
 mod withdrawals;
 
@@ -25,41 +26,27 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId, Unit,
 };
+use headwater_inquiry::{self as inquiry, Feed, Round};
+pub(crate) use headwater_inquiry::{Depth, Settlement, address_of};
+pub use headwater_inquiry::{Lie, lie};
 use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, Lineage, fetch_rounds};
-use headwater_store::{Movement, Payees};
+use headwater_store::{Cursor, Lens, Movement, Party, Payees};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use crate::Node;
 use crate::incoming::first_kept;
 use crate::report::NEEDS_LEDGER;
-pub(crate) use book::{links_in, place_after};
-pub(crate) use feeds::{Depth, address_of, feed_query};
+pub(crate) use contact::Contact;
 use ledger_word::LedgerWord;
 use pace::Pace;
-use recent::{Recent, Round};
+use recent::Recent;
+pub(crate) use sayings::feed_query;
 use scans::Scans;
 
-/// Rounds this close together are read in one request, with those between them.
-const NEAR_ROUNDS: u64 = 4;
 const SHARING_PATIENCE: Duration = Duration::from_millis(200);
 const OLD_AFTER_ROUNDS: u64 = 64;
-
-/// No honest member sends this.
-#[derive(Debug, Clone, thiserror::Error)]
-#[error("the member has sent something false, so use another: {0}")]
-pub struct Lie(String);
-
-pub fn lie(what: impl ToString) -> Lie {
-    Lie(what.to_string())
-}
-
-pub(crate) struct Settlement {
-    /// No later snapshot can be saved.
-    pub header: Header,
-    /// Of the main ledger's block. Those from before 0.8.0 have none.
-    pub time_ms: Option<u64>,
-}
 
 pub struct Verifier {
     /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
@@ -118,41 +105,21 @@ impl Verifier {
 
     /// Fails unless each transfer is saved, in the snapshot beside it.
     pub(crate) async fn confirm(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
-        mut claims: BTreeSet<(u64, TransferId)>,
+        claims: BTreeSet<(u64, TransferId)>,
     ) -> Result<()> {
-        let Some(&(newest, id)) = claims.last() else { return Ok(()) };
-        let snapshots = claims.iter().map(|(snapshot, _)| *snapshot).collect();
-        let strike_off = |round: &Round| {
-            round.ids.iter().for_each(|id| _ = claims.remove(&(round.applied.header.number, *id)))
-        };
-        let (read, saved) = tokio::join!(
-            self.visit(client, snapshots, strike_off),
-            self.require_saved(client, newest, id)
-        );
-        read?;
-        if let Some((snapshot, id)) = claims.first() {
-            Err(lie(format!("transfer {id} is not in snapshot {snapshot}")))?;
-        }
-        saved
+        inquiry::confirm(&self.proofs_of(client), claims).await
     }
 
-    async fn visit(
-        &self,
-        client: &Client,
-        snapshots: BTreeSet<u64>,
-        mut visit: impl FnMut(&Round),
-    ) -> Result<()> {
-        for stretch in stretches(snapshots.into_iter().collect()) {
-            let (mut next, last) = stretch.into_inner();
-            while next <= last {
-                let rounds = self.rounds(client, next..=last).await?;
-                rounds.iter().for_each(|round| visit(round));
-                next += rounds.len() as u64;
-            }
-        }
-        Ok(())
+    pub(crate) async fn feed(
+        self: &Arc<Self>,
+        node: &Node,
+        of: (Party, Lens),
+        from: Cursor,
+        depth: Depth,
+    ) -> Result<Feed> {
+        inquiry::feed(&Contact::new(self, node.clone()), of, from, depth).await
     }
 
     /// The first few of `wanted`, and at least one. They are certified, but may not be saved.
@@ -365,25 +332,15 @@ impl Verifier {
         if self.settled.get().is_some() {
             return Ok(true);
         }
-        let settlement = match self.has_ledger() {
-            true => self.settlement_of(self.head).await?,
-            false => {
-                let header = self.newest_header(client).await?;
-                header.last.then_some(Settlement { header, time_ms: None })
-            }
-        };
+        let on_ledger = self.has_ledger().then(|| self.settlement_of(self.head));
+        let settlement = inquiry::settlement(on_ledger, self.newest_header(client)).await?;
         settlement.iter().for_each(|it| self.lineage.trust(it.header.reference()));
         Ok(settlement.map(|it| self.settled.get_or_init(|| it)).is_some())
     }
 
     /// A time that no header before the snapshot `first` has passed.
-    pub(crate) async fn time_before(&self, client: &Client, first: u64) -> Result<u64> {
-        let newest = self.newest_header(client).await?;
-        if newest.number + 1 == first {
-            return Ok(newest.highest_time_ms());
-        }
-        let rounds = self.rounds(client, first..=first).await?;
-        Ok(rounds.first().context("it has no such snapshot")?.applied.header.highest_time_ms())
+    pub(crate) async fn time_before(self: &Arc<Self>, client: &Client, first: u64) -> Result<u64> {
+        inquiry::time_before(&self.proofs_of(client), first).await
     }
 
     /// It may not be saved, but is there in a stall too.
@@ -394,9 +351,4 @@ impl Verifier {
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
         self.certified(client, client.latest_snapshot().await?).await
     }
-}
-
-fn stretches(snapshots: Vec<u64>) -> Vec<RangeInclusive<u64>> {
-    let runs = snapshots.chunk_by(|before, next| next - before <= NEAR_ROUNDS);
-    runs.map(|run| run[0]..=run[run.len() - 1]).collect()
 }

@@ -225,6 +225,9 @@ async fn a_reservation_is_captured_or_released_or_comes_back_by_itself() {
         Ok(())
     };
     headwater_devnet::wait_for(None, is_back).await.unwrap();
+    // The taker's wallet may hear of that height after the maker's.
+    let probe = Order { valid_until: lapsing.until, ..pair.order("probe", 1, "EUR", None) };
+    assert_eq!(ending(taker.pay(&probe, soon()).await), "expired");
     assert_eq!(ending(taker.capture(&Decision::new("late", lapsing), soon()).await), "expired");
     pair.assert_maker_gained([0, -160, 0]).await;
     let mut ends = Vec::from_iter(

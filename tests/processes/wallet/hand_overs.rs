@@ -95,6 +95,8 @@ async fn a_whole_batch_passes_to_the_partner_as_one_and_fails_as_one() {
     let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, &url));
     config["members"].as_array_mut().unwrap().pop();
     config["members"][0]["url"] = json!(node.url);
+    // At another firm's member, it would take the batch only once a merge is saved.
+    config["members"][0]["own"] = json!(true);
     let first = firm.serve("first", &config, init).await;
     first.status_when(|it| it["role"] == "paying").await;
     node.tell(Lie::DropsTransfers);

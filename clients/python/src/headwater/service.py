@@ -13,7 +13,7 @@ from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
 
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
-from .errors import HeadwaterError, require
+from .errors import ApiError, HeadwaterError, require
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, VouchedAddress
 from .nodes import Nodes
 from .one_head import OneHead
@@ -478,7 +478,9 @@ class WalletService(Connected):
                 # A wallet that was replaced or cut off still reports, and only its partner can pay.
                 self._nodes.move_on()
             except HeadwaterError as error:
-                if not error.is_transient or (time.monotonic() >= deadline and not has_reports):
+                # The wallet that has taken a whole batch may come back, and pay it.
+                may_pass = error.is_transient or (has_reports and _is_uncovered(error))
+                if not may_pass or (time.monotonic() >= deadline and not has_reports):
                     raise
             if has_reports and time.monotonic() >= deadline:
                 return
@@ -508,6 +510,10 @@ def _require_signed(secret: str, headers: Mapping[str, str], body: bytes) -> Non
     is_signed = any(hmac.compare_digest(expected, it.encode()) for it in signatures.split())
     require(is_signed, "BadSignature", "the wallet did not sign this request")
     require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
+
+
+def _is_uncovered(error: HeadwaterError) -> bool:
+    return isinstance(error, ApiError) and error.code == "insufficient_funds"
 
 
 def _lens(all_assets: bool, offers: bool) -> dict[str, str]:

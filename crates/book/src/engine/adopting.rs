@@ -190,7 +190,8 @@ impl<R: Rows> Engine<R> {
         let is_adopted = (self.is_adopted(source) && is_by_firm) || mutant("wallet-adopts-nothing");
         match source {
             Source::Book(of) if Some(source) != self.book() && !is_adopted => {
-                let is_whole = progress.is_read || of.head == self.head();
+                let is_whole = (progress.is_read && progress.gone_until_ms.is_none())
+                    || of.head == self.head();
                 let last = is_whole.then_some(progress.position.last);
                 (last != Some(TransferId::default())).then_some(Note::Book { of, last })
             }
@@ -210,6 +211,8 @@ impl<R: Rows> Engine<R> {
                 };
                 let knows_more = lacks_heir || vouched.with(vouches) != vouched;
                 let is_due = !is_adopted || (knows_more && !mutant("wallet-adopts-nothing"));
+                // A note with no heir says that its writer has the address's key.
+                let heir = heir.or(progress.heir.filter(|_| !self.owns(of.account)));
                 is_due.then_some(Note::Memos { of, heir, digest, vouches })
             }
             _ => None,

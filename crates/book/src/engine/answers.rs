@@ -126,7 +126,7 @@ impl<R: Rows> Engine<R> {
             let Flight { id, body, pocket, purpose, .. } = self.flights.land();
             if let Some((pocket, moves)) = pocket {
                 self.purse(pocket).land(moves);
-                self.purse(pocket).refusals.clear();
+                self.purse(pocket).blames = Default::default();
                 self.give_turn(pocket);
             }
             if let Some(book) = self.book().filter(|_| body.link().is_some()) {
@@ -270,11 +270,8 @@ impl<R: Rows> Engine<R> {
     }
 
     fn start_again(&mut self) {
-        let takes_offer =
-            self.flights.first().and_then(|it| it.body.link()?.takes.as_ref()).is_some();
         let blamed = self.blame_offer();
-        // An offer that nobody has shown open is the likelier cause.
-        self.setbacks.suspicion = self.suspicion().filter(|_| !takes_offer || blamed.is_some());
+        self.setbacks.suspicion = self.suspicion();
         self.drop_flights();
         blamed.into_iter().for_each(|key| self.amend(key, |open| open.line = Line::Aside));
         self.setbacks.read = self.want_all_read();
@@ -286,6 +283,8 @@ impl<R: Rows> Engine<R> {
         for Flight { id, pocket, purpose, .. } in self.flights.drop_all() {
             if let Some((pocket, _)) = pocket {
                 self.forget_purse(pocket);
+                // Its orders may have waited for this merge.
+                self.give_turn(pocket);
                 self.preparation.swept.remove(&pocket.address);
                 if self.setbacks.dropped.len() >= MAX_DROPPED {
                     self.setbacks.dropped.clear();

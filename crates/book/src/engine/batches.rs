@@ -72,14 +72,20 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
+        let (mut tasks, mut rest) = (Vec::new(), batch.rest);
+        for request in &batch.requests {
+            match self.consider(IdHash::of(&request.id), request)? {
+                Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
+                Outcome::Reply(Ok(report)) if !self.is_command => {
+                    rest = rest_after(rest, report.state)
+                }
+                Outcome::Reply(Ok(_)) => {}
+                Outcome::Takes(task) => tasks.push(task),
+            }
+        }
         let (mut new, mut places, mut needs) =
             (Vec::<Task>::new(), HashMap::new(), BTreeMap::new());
-        for request in &batch.requests {
-            let task = match self.consider(IdHash::of(&request.id), request)? {
-                Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
-                Outcome::Reply(Ok(_)) => continue,
-                Outcome::Takes(task) => task,
-            };
+        for task in tasks {
             let place = *places.entry(task.key).or_insert(new.len());
             if let Some(first) = new.get(place) {
                 match first.order.clone().filter(|_| first.order != task.order) {
@@ -90,12 +96,12 @@ impl<R: Rows> Engine<R> {
             if let Some(order) = task
                 .order
                 .as_ref()
-                .filter(|_| task.verdict.is_none() && batch.rest.is_none() && !self.has_ended())
+                .filter(|_| task.verdict.is_none() && rest.is_none() && !self.has_ended())
             {
                 *needs.entry(order.pocket()).or_insert(0) += u128::from(order.cost());
             }
             let verdict =
-                task.verdict.or((batch.rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
+                task.verdict.or((rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
             let name = new.first().map_or(task.key, |first| first.key);
             let batch = Some(u128::from_be_bytes(name.0) as u64);
             new.push(Task { is_funded: true, batch, verdict, ..task });
@@ -119,19 +125,39 @@ impl<R: Rows> Engine<R> {
         if !batch.unlisted.is_empty() {
             return Ok(None);
         }
-        for (pocket, need) in needs {
+        for (&pocket, &need) in &needs {
             let has = has_left(self.purse(pocket));
             if has < need && !mutant("wallet-takes-any-batch") {
                 let listing = self.purse(pocket).fresh;
-                let is_sure = batch.read.is_some_and(|it| {
-                    (it.1, it.2) == (pocket, listing) || mutant("wallet-refuses-by-an-old-read")
-                });
+                let is_sure = batch.read.is_some_and(|it| (it.1, it.2) == (pocket, listing))
+                    || mutant("wallet-refuses-with-no-read");
                 batch.read = Some((self.want_all_read(), pocket, listing));
                 return Ok(is_sure.then_some(Err(Refusal::TooLittle { has })));
             }
         }
+        let mut is_proven = true;
+        for (pocket, need) in
+            needs.into_iter().filter(|it| it.1 > 0 && !mutant("wallet-takes-any-batch"))
+        {
+            let sum = self.purse(pocket).owed + need;
+            is_proven &= self.prove_money(pocket, sum);
+        }
+        if !is_proven {
+            return Ok(None);
+        }
         new.into_iter().try_for_each(|task| self.take(task).map(drop))?;
         let replies = std::mem::take(&mut batch.requests).into_iter().map(|it| self.request(it));
         Ok(Some(Ok(replies.collect::<io::Result<_>>()?)))
+    }
+}
+
+/// A batch with an id in this state has been taken before, maybe by a wallet that has died since.
+/// To refuse it now would tell its caller that none of it is paid.
+fn rest_after(known: Option<Rest>, state: State) -> Option<Rest> {
+    match state {
+        _ if mutant("wallet-refuses-a-begun-batch") => known,
+        State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => Some(Rest::Failed),
+        State::Ended { ending: Ending::Saved(_), .. } => known.or(Some(Rest::Open)),
+        _ => known,
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{Address, EntryId};
+use headwater_mutants::mutant;
 
 use super::Engine;
 use crate::*;
@@ -33,21 +34,29 @@ struct Turns {
     ends: BTreeMap<Address, u64>,
     /// The sender and the snapshot of a [`LateSweep`].
     late: Option<(Address, u64)>,
+    /// The receiver of the last sweep that handed the account on.
+    holder: Option<Address>,
 }
 
 impl<R: Rows> Engine<R> {
     /// The account's listed former addresses, each with the snapshot in which it was given up, if history
     /// shows that. None until it is known.
     pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
-        let turns = self.turns(account).ends;
+        let Turns { ends: turns, holder, .. } = self.turns(account);
         let memos_of = |address| self.sources.get(Source::Memos(self.scope(address)));
+        // If it went on as the account, those before it stayed out of use, whatever a note says.
+        let was_account =
+            |it: &Address| *it == account || memos_of(*it).is_some_and(|it| it.was_account);
+        let holder =
+            holder.filter(|it| was_account(it) && !mutant("wallet-believes-a-former-was-in-use"));
         let with_end = |former: Address| {
             let progress = memos_of(former)?;
             let moves = progress.memos.moved_to.iter();
             let own = moves.filter(|(to, _)| **to != former && self.present(**to) == account);
             // There are no sweeps any more. So an address that was in use until now ends where the book
             // names its heir. One that an older wallet gave up may have been a thief's for long.
-            let was_in_use = progress.was_account
+            let is_given_up = turns.contains_key(&former) && holder.is_some_and(|it| it != former);
+            let was_in_use = (progress.was_account && !is_given_up)
                 || (progress.memos.is_served
                     && progress.memos.moved_to.is_empty()
                     && progress.gone_until_ms.is_none()
@@ -65,7 +74,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub fn late_sweep(&self, account: Address) -> Option<LateSweep> {
-        let Turns { ends, late } = self.turns(account);
+        let Turns { ends, late, .. } = self.turns(account);
         let (from, last) = late?;
         let memos = &self.sources.get(Source::Memos(self.scope(from)))?.memos;
         let whole_through =
@@ -98,15 +107,17 @@ impl<R: Rows> Engine<R> {
             );
         }
         let left_in = sweeps.iter().rfind(|it| it.1 == account).map(|it| it.0);
-        let (mut holder, mut turns, mut sweeps) = (None, Turns::default(), sweeps.into_iter());
+        let (mut turns, mut sweeps) = (Turns::default(), sweeps.into_iter());
         while let Some((snapshot, from, to)) = sweeps.next() {
-            if holder.is_none_or(|it| it == from) {
-                holder = Some(to);
+            if turns.holder.is_none_or(|it| it == from) {
+                turns.holder = Some(to);
                 turns.ends.insert(from, snapshot);
             }
             if to == account && Some(snapshot) > left_in {
-                if let Some(reused) =
-                    holder.filter(|it| *it != account && turns.ends.contains_key(it))
+                if let Some(reused) = turns
+                    .holder
+                    .replace(account)
+                    .filter(|it| *it != account && turns.ends.contains_key(it))
                 {
                     turns.ends.insert(reused, snapshot);
                     let late = sweeps.rfind(|it| (it.1, it.2) == (reused, account));

@@ -68,9 +68,13 @@ impl<R: Rows> Engine<R> {
             (of.head == by.head, heir.is_some_and(|it| self.owns(self.present(it))));
         let had_own =
             self.sources[Source::Memos(of)].heir.is_some_and(|it| self.owns(self.present(it)));
+        let is_account = self.owns(of.account) || mutant("wallet-believes-a-former-was-in-use");
         let progress = self.sources.edit(Source::Memos(of));
         let Some(heir) = heir else {
-            progress.was_account |= is_here && !is_disowned && progress.replaced_in.is_none();
+            // History that is gone may have the sweep that gave the address up.
+            let can_be_checked = is_account || progress.gone_until_ms.is_none();
+            progress.was_account |=
+                can_be_checked && is_here && !is_disowned && progress.replaced_in.is_none();
             return;
         };
         // The address may yet be listed, and the first likely note is then the one to go by.

@@ -7,6 +7,7 @@ use headwater_format::{Address, Unproven};
 use headwater_mutants::mutant;
 
 use super::Engine;
+use super::offers::OfferWord;
 use crate::purse::Purse;
 use crate::*;
 
@@ -50,6 +51,8 @@ pub struct Open {
     pub pocket: Option<Pocket>,
     /// Since it was last dropped, a member has shown its offer open.
     pub is_offer_seen: bool,
+    /// None until a member has shown it.
+    pub offer_word: Option<Box<OfferWord>>,
     /// Money counts as too little only in the decisive listing of this number, or a later one.
     pub first_listing: u64,
     /// A link that pays it may have been sent, and can be saved although it was dropped.
@@ -115,8 +118,7 @@ impl<R: Rows> Engine<R> {
     pub fn funds(&self, address: Address) -> Funds {
         self.lines.purses.get(&Pocket::of_coin(address)).map_or_else(Funds::default, |purse| {
             Funds {
-                available: (purse.is_listed && !purse.has_more)
-                    .then(|| purse.worth().saturating_sub(purse.promised)),
+                available: purse.balance().map(|it| it.saturating_sub(purse.promised)),
                 free_entries: purse.entries(),
                 queued: purse.queue.len(),
                 pending: purse.pending,
@@ -152,6 +154,7 @@ impl<R: Rows> Engine<R> {
             line,
             pocket: None,
             is_offer_seen: false,
+            offer_word: None,
             first_listing: 0,
             was_signed,
             seems_expired: false,

@@ -18,8 +18,11 @@ impl<R: Rows> Engine<R> {
         let is_retry = self.frame().is_retry;
         let progress = &self.sources[Source::Book(book)];
         let after = progress.whole.filter(|_| is_retry).map_or(progress.position, |it| it.0);
+        // An archive need not reach back further than the journal has read.
+        let is_archived = book.head != self.head() && after == progress.position;
+        let snapshot = after.snapshot.max(if is_archived { progress.through + 1 } else { 0 });
         self.frame().asked_after = after;
-        Question::Links { book, after: after.last, snapshot: after.snapshot }
+        Question::Links { book, after: after.last, snapshot }
     }
 
     pub(super) fn on_links(&mut self, Links { gone_until_ms, links, end }: Links) {
@@ -38,6 +41,10 @@ impl<R: Rows> Engine<R> {
         }
         let is_broken = match links.first() {
             Some((_, first)) => !first.body.follows(book.head, after.last),
+            // An archive has no record that would show whether the links that it lacks were any.
+            None if book.head != self.head() && gone_until_ms.is_some() => {
+                !mutant("wallet-takes-an-archive-for-whole")
+            }
             None => end.is_some_and(|it| it.record.last != after.last),
         };
         let gap = gone_until_ms.filter(|_| is_broken);

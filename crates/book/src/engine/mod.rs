@@ -168,8 +168,8 @@ impl<R: Rows> Engine<R> {
             Event::Spends(page) => self.on_spends(page)?,
             Event::Unreadable => self.on_unreadable(),
             Event::Entries(pocket, coins) => self.on_entries(pocket, coins),
-            Event::Offers { ticket, open } => {
-                self.on_offers(ticket, &open.assumed(Assumption::OneHonestAnswer))
+            Event::Offers { ticket, said } => {
+                self.on_offers(ticket, &said.assumed(Assumption::OneHonestAnswer))
             }
             Event::Clock { time_ms } => self.on_clock(time_ms),
             Event::Payouts(answer) => self.on_payouts(answer),
@@ -185,7 +185,7 @@ impl<R: Rows> Engine<R> {
         self.now_ms = now_ms;
         self.judge_flights()?;
         self.read_on()?;
-        self.blame_listing();
+        self.blame_teller();
         self.prepare()?;
         self.follow_callers();
         self.follow_tokens()?;

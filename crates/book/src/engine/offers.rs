@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use headwater_format::limits::MAX_NAMED_OFFERS;
-use headwater_format::{Address, EntryId, Offered};
+use headwater_format::{Address, Answer, EntryId, Invalid, Offered};
 use headwater_mutants::mutant;
 
 use super::Engine;
-use super::lines::Line;
+use super::lines::{Line, Open};
+use crate::blame::{Blames, TURNS_OF_A_LIAR};
 use crate::flights::Purpose;
 use crate::*;
 
@@ -26,6 +27,13 @@ pub struct Checks {
     all_until_ms: u64,
     tickets: u64,
     asked: HashMap<u64, Vec<(IdHash, Offered)>>,
+}
+
+#[derive(Default)]
+pub struct OfferWord {
+    /// Who has last shown it open, and the count of the wallet's connections at that time.
+    pub teller: (Teller, u64),
+    pub blames: Blames,
 }
 
 impl<R: Rows> Engine<R> {
@@ -61,8 +69,17 @@ impl<R: Rows> Engine<R> {
             return None;
         };
         let key = *key;
+        let needs_room = first.body.outputs.len() >= first.body.inputs.len();
+        let lacks_room = [Answer::Pending, Answer::for_invalid(Invalid::TooManyEntries)];
+        let is_excused = needs_room && first.answer.is_some_and(|it| lacks_room.contains(&it));
         self.grow_wary(first.from);
-        self.open.get(&key)?.is_offer_seen.then_some(key)
+        let open = self.open.get_mut(&key)?;
+        if let Some(word) =
+            open.offer_word.as_mut().filter(|it| is_excused && it.teller.0.is_in_use)
+        {
+            word.blames.forgive(word.teller.0.member);
+        }
+        open.is_offer_seen.then_some(key)
     }
 
     pub(super) fn ask_offers(&mut self) {
@@ -83,28 +100,48 @@ impl<R: Rows> Engine<R> {
                 let (ticket, offers) = (self.offers.tickets, some.iter().map(|it| it.1).collect());
                 some.iter().for_each(|it| self.amend(it.0, |open| open.line = Line::Asked(ticket)));
                 self.offers.asked.insert(ticket, some.into());
-                self.effects.questions.push(Question::Offers { ticket, address, offers });
+                let asks_all = some.iter().any(|it| !self.open[&it.0].liars().is_empty());
+                self.effects.questions.push(Question::Offers { ticket, address, offers, asks_all });
             }
         }
     }
 
     /// If the wallet's own dropped link has taken an offer, the verdict is signed on a tip that is gone.
-    pub(super) fn on_offers(&mut self, ticket: u64, shown: &[Offered]) {
-        let height = self.height();
+    pub(super) fn on_offers(&mut self, ticket: u64, said: &[OffersSaid]) {
+        let (height, connection) = (self.height(), self.setbacks.connections);
         for (key, offered) in self.offers.asked.remove(&ticket).unwrap_or_default() {
             let Some(open) = self.open.get(&key).filter(|it| it.line == Line::Asked(ticket)) else {
                 continue;
             };
-            // A maker takes back what has lapsed, and `expired` then says more.
-            if shown.contains(&offered) || open.task.valid_until.is_some_and(|it| it < height) {
+            let mut liars = open.liars();
+            // They count if no other member has answered.
+            if said.iter().all(|it| liars.contains(&it.teller.member)) {
+                liars.clear();
+            }
+            let counted = || said.iter().filter(|it| !liars.contains(&it.teller.member));
+            if let Some(shown) = counted().rfind(|it| it.open.contains(&offered)) {
+                self.amend(key, |open| {
+                    open.is_offer_seen = true;
+                    open.offer_word.get_or_insert_default().teller = (shown.teller, connection);
+                });
+            } else if open.task.valid_until.is_some_and(|it| it < height) {
+                // A maker takes back what has lapsed, and `expired` then says more.
                 self.amend(key, |open| open.is_offer_seen = true);
             } else {
-                let is_there = shown.iter().any(|it| it.entry == offered.entry);
+                let is_there =
+                    counted().flat_map(|it| &it.open).any(|it| it.entry == offered.entry);
                 let why = if is_there { Unpaid::OtherTerms } else { Unpaid::OfferGone };
                 open.pocket.into_iter().for_each(|it| self.grow_wary(it.address));
                 self.amend(key, |open| open.task.verdict = Some(why));
             }
             self.enqueue(key);
         }
+    }
+}
+
+impl Open {
+    /// The members whose word on its offer is passed over.
+    fn liars(&self) -> Vec<usize> {
+        self.offer_word.as_ref().map_or_else(Vec::new, |it| it.blames.after(TURNS_OF_A_LIAR))
     }
 }

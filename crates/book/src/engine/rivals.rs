@@ -160,11 +160,11 @@ impl<R: Rows> Engine<R> {
         let is_former = earlier
             .scope()
             .is_some_and(|it| self.present(it.account) == self.present(book.account));
-        !rival.is_stopped()
-            && (had_book
-                || is_former
-                || self.completion_after(later, link.spot).is_some()
-                || !self.is_firms(later))
+        // No wallet pays before its book's adoptions are complete, but one may stop ids then.
+        let is_too_early = self.completion_after(later, link.spot).is_some()
+            && (!rival.is_stopped()
+                || (rival.is_older_than(link) && !mutant("wallet-lets-a-thief-undo-a-stop")));
+        is_too_early || (!rival.is_stopped() && (had_book || is_former || !self.is_firms(later)))
     }
 
     /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an

@@ -152,11 +152,27 @@ impl<R: Rows> Engine<R> {
                     true => self.set_aside(key, false),
                     false => self.fail(key, has),
                 }
+            } else if purse.is_untried() && !mutant("wallet-tries-no-listing") {
+                // A merge needs no room, so an honest teller can bear its listing out in any head.
+                self.merge(pocket);
+                return self.give_turn(pocket);
+            } else if let all = kept + u128::from(sum + amount)
+                && kept > 0
+                && self.wholes.are_pending()
+                && purse.proven().0 < all
+                && !mutant("wallet-promises-listed-money")
+            {
+                // With invented entries, it could seem to leave a batch its money, and take that.
+                if pieces.is_empty() && !self.prove_money(pocket, all) {
+                    return;
+                }
+                break;
             } else if is_withdrawal {
                 let line = if open.task.is_bulk { Line::List(height) } else { Line::Withdrawals };
                 self.amend(key, |open| (open.line, open.task.is_funded) = (line, true));
             } else {
-                match purse.exactly(amount) {
+                // After a split, a link that fails shows that the offer is at fault, and not the entry.
+                match purse.exactly(amount).filter(|_| !open.is_offer_seen) {
                     Some(coin) if pieces.is_empty() => self.link_payment(key, pocket, Some(coin)),
                     _ => (_, sum) = (pieces.push((key, amount)), sum + amount),
                 }

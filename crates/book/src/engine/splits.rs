@@ -68,6 +68,18 @@ impl<R: Rows> Engine<R> {
         may_merge
     }
 
+    /// Whether the pocket has so much, whatever another firm's member says. If not, it merges
+    /// entries until the head has shown that, and the pocket gets a turn with each merge that is saved.
+    pub(super) fn prove_money(&mut self, pocket: Pocket, sum: u128) -> bool {
+        if self.purse(pocket).proven().0 >= sum || mutant("wallet-promises-listed-money") {
+            return true;
+        }
+        let sum = sum.min(self.purse(pocket).worth()).min(u64::MAX.into());
+        let can_merge = self.can_link() && self.has_key_of(pocket.address);
+        while can_merge && self.purse(pocket).proven().1 < sum && self.merge(pocket) {}
+        false
+    }
+
     /// After a payment. None waits for this.
     pub(super) fn tidy(&mut self, pocket: Pocket) {
         let purse = self.purse(pocket);

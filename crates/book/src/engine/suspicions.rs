@@ -1,19 +1,28 @@
-//! Why a transfer that spent listed entries was not saved.
+//! Why a transfer that rested on a member's word was not saved.
 //!
 //! It is a link, so it may only have lost its tip. If the next read of the book shows no other link,
-//! then another spender took an entry, or the listing was false.
+//! then another spender took an entry, or that word was false.
 
 use headwater_format::{Answer, Body, Invalid, Refusal as Refused, Rejection, TransferId};
 use headwater_mutants::mutant;
 
 use super::Engine;
-use crate::purse::Teller;
+use crate::blame::Blames;
+use crate::flights::Purpose;
 use crate::*;
 
 pub struct Suspicion {
-    pocket: Pocket,
-    teller: Teller,
+    word: Word,
+    /// With the count of the wallet's connections when it said that.
+    teller: (Teller, u64),
     is_spent: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Word {
+    Listing(Pocket),
+    /// That this order's offer is open.
+    Offer(IdHash),
 }
 
 impl<R: Rows> Engine<R> {
@@ -32,28 +41,51 @@ impl<R: Rows> Engine<R> {
             ) => return None,
             answer => matches!(answer, Some(Answer::Rejected(Rejection::Spent { .. }))),
         };
+        if let (Purpose::Ends(key), Some(_)) =
+            (&first.purpose, first.body.link().and_then(|it| it.takes.as_ref()))
+        {
+            let said = self.open.get(key).filter(|it| it.is_offer_seen)?.offer_word.as_ref()?;
+            return Some(Suspicion { word: Word::Offer(*key), teller: said.teller, is_spent });
+        }
         let (pocket, _) = first.pocket?;
-        Some(Suspicion { pocket, teller: self.lines.purses[&pocket].teller, is_spent })
+        Some(Suspicion {
+            word: Word::Listing(pocket),
+            teller: self.lines.purses[&pocket].teller,
+            is_spent,
+        })
     }
 
-    pub(super) fn blame_listing(&mut self) {
+    pub(super) fn blame_teller(&mut self) {
         let has_read = self.has_read_all(self.setbacks.read);
-        let Some(Suspicion { pocket, teller, is_spent }) =
+        let Some(Suspicion { word, teller: (teller, connection), is_spent }) =
             self.setbacks.suspicion.take_if(|_| has_read)
         else {
             return;
         };
-        if is_spent {
+        if let (Word::Listing(pocket), true) = (word, is_spent) {
             self.note_other_spender(pocket);
         }
-        if mutant("wallet-asks-a-liar-again") {
+        if connection != self.setbacks.connections || mutant("wallet-asks-a-liar-again") {
             return;
         }
-        if teller.is_in_use && teller.connection == self.setbacks.connections {
-            *self.purse(pocket).refusals.entry(teller.member).or_default() += 1;
-        } else if teller.connection == self.setbacks.connections {
-            self.effects.notices.push(Notice::DisputedListing);
+        let now_ms = self.now_ms;
+        self.blames_for(word, teller).into_iter().for_each(|it| it.add(teller, now_ms));
+        self.effects.notices.extend((!teller.is_in_use).then_some(Notice::DisputedListing));
+    }
+
+    fn blames_for(&mut self, word: Word, teller: Teller) -> Option<&mut Blames> {
+        let pocket = match word {
+            Word::Listing(pocket) => pocket,
+            Word::Offer(key) => self.open.get(&key)?.pocket?,
+        };
+        // If the head has no room for the account's record, no teller could save its links.
+        if !teller.is_in_use {
+            self.record(pocket.address)?.book?;
         }
+        Some(match word {
+            Word::Listing(_) => &mut self.purse(pocket).blames,
+            Word::Offer(key) => &mut self.open.get_mut(&key)?.offer_word.as_mut()?.blames,
+        })
     }
 
     /// The book has this link, which is not on its way from this wallet.
@@ -61,7 +93,10 @@ impl<R: Rows> Engine<R> {
         if !self.setbacks.dropped.contains(&id) {
             self.try_again_at_once();
         }
-        let refused = self.setbacks.suspicion.take().map(|it| it.pocket);
+        let refused = self.setbacks.suspicion.take().and_then(|it| match it.word {
+            Word::Listing(pocket) => Some(pocket),
+            Word::Offer(_) => None,
+        });
         let overtaken = refused.or(self.flights.first().and_then(|it| Some(it.pocket?.0)));
         if let Some(pocket) = overtaken.filter(|it| Some(*it) == pocket_split_by(body))
             && !self.setbacks.dropped.contains(&id)

@@ -41,6 +41,10 @@ impl Wholes {
         }
     }
 
+    pub fn are_pending(&self) -> bool {
+        !self.needs.is_empty()
+    }
+
     pub fn doubt_all(&mut self) {
         self.findings.clear();
     }
@@ -85,9 +89,14 @@ impl<R: Rows> Engine<R> {
             let purse = self.purse(pocket);
             let (worth, is_listed, decided, fresh) =
                 (purse.worth(), purse.is_listed, purse.decided, purse.fresh);
-            if is_listed
-                && (worth >= purse.promised || worth >= need + self.kept_for_covered(pocket))
-            {
+            let sum = match purse.promised {
+                promised if worth >= promised => promised,
+                _ => need + self.kept_for_covered(pocket),
+            };
+            if is_listed && worth >= sum {
+                if !self.prove_money(pocket, sum) {
+                    finding = None;
+                }
                 continue;
             } else if decided >= first {
                 finding = Some(false);

@@ -8,6 +8,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use headwater_format::{Address, EntryId, HeadId, Output, Rejection, TransferId, decode};
+use headwater_mutants::mutant;
 
 use super::memos::{Earmark, Fate, output_hash};
 use crate::cache::{check_rows, for_each_record, parse};
@@ -264,7 +265,11 @@ impl<R: Rows> Import<R> {
         }
         for (heir, lineage) in lineages.all.iter().filter(|it| is_listed(it.0)) {
             for former in lineage.formers.iter().filter(|it| is_listed(it)) {
-                self.progress(*former).listed_heir = Some(*heir);
+                // Release 0.6.0 took whoever swept to an address for a former one.
+                match notes.is_some() || mutant("wallet-lists-an-old-journals-formers") {
+                    true => self.progress(*former).listed_heir = Some(*heir),
+                    false => self.progress(*former).heir = Some(*heir),
+                }
             }
         }
         for (address, reuses) in notes.iter().flat_map(|it| &it.reuses).filter(|it| is_listed(it.0))

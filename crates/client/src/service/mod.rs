@@ -203,6 +203,10 @@ impl WalletService {
                 Ok(reply) if is_done(&reply) => return Ok(reply),
                 Ok(reply) => Ok(reply),
                 Err(error) if error.is_transient() => last.ok_or(error),
+                // The wallet that has taken a whole batch may come back, and pay it.
+                Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {
+                    Ok(last.ok_or(error)?)
+                }
                 Err(error) => return Err(error),
             };
             if Instant::now() >= deadline {

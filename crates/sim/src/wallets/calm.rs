@@ -61,7 +61,8 @@ impl World {
     fn tasks_to_end(&self, wallet: usize) -> Vec<Task> {
         let mut tasks =
             self.wallets[wallet].engine.as_ref().expect("it runs").open_tasks(usize::MAX);
-        tasks.retain(|it| self.head.settled_ms.is_none_or(|ms| it.made_by_ms() < Some(ms)));
+        let date = |it: &Task| self.invoices.all[&it.id].created_at_ms;
+        tasks.retain(|it| !self.is_for_next_head(wallet, &it.id, date(it)));
         tasks
     }
 

@@ -22,14 +22,16 @@ pub struct Disk {
     /// What the checks remember of this journal: the ids that it has taken, and those it has called final.
     pub taken: BTreeSet<String>,
     pub ended: BTreeSet<String>,
+    /// When each id became pending.
+    pub taken_ms: BTreeMap<String, u64>,
     /// What its rows still have of those endings, and of the orders of the head before.
     pub told: BTreeMap<String, Ending>,
     pub inherited: BTreeSet<String>,
     /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
-    /// Whether they have ever lacked history.
-    pub has_lacked: bool,
+    /// The ids that it has called saved by a thief's copy, while their first ending was in a gap.
+    pub has_believed_copy: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -54,7 +56,7 @@ impl Disk {
     pub fn forget_rows(&mut self) {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
-        (self.seal, self.has_lacked) = (Some(None), false);
+        (self.seal, self.has_believed_copy) = (Some(None), BTreeSet::new());
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.
@@ -71,6 +73,7 @@ impl Disk {
         }
         (self.synced, self.unsynced) = (self.rows.clone(), Vec::new());
         self.taken.clear();
+        self.taken_ms.clear();
     }
 }
 

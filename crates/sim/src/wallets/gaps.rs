@@ -29,7 +29,16 @@ impl World {
     pub fn note_denial(&mut self, wallet: usize, question: &Question, answer: &Event) {
         let mut gap = Gaps::default();
         match (question, answer) {
-            (_, Event::Links(page)) => gap.links_ms = page.gone_until_ms,
+            (Question::Links { book, after, .. }, Event::Links(page)) => {
+                let is_whole = match page.links.first() {
+                    Some(first) => first.body.follows(book.head, *after),
+                    None => {
+                        book.head == self.head.id
+                            && page.end.is_none_or(|it| it.record.last == *after)
+                    }
+                };
+                gap.links_ms = page.gone_until_ms.filter(|_| !is_whole);
+            }
             (_, Event::Spends(page)) => gap.memos_ms = page.gone_until_ms,
             (Question::Links { book, .. }, _) => gap.unread = [Source::Book(*book)].into(),
             (Question::Spends { of, .. }, _) => gap.unread = [Source::Memos(*of)].into(),
@@ -37,7 +46,6 @@ impl World {
         }
         let wallet = &mut self.wallets[wallet];
         let disk = &mut *wallet.disk.0.borrow_mut();
-        disk.has_lacked |= gap.links_ms.or(gap.memos_ms).is_some() || !gap.unread.is_empty();
         for gaps in [&mut wallet.denied, &mut disk.gaps, &mut disk.unsynced_gaps] {
             gaps.widen(&gap);
         }

@@ -1,10 +1,12 @@
 //! A head: the real state, and the history that its members keep of it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use headwater_book::old::Memo;
 use headwater_book::{Coin, Pocket, Proven, SavedLink, Spend};
 use headwater_format::*;
+use headwater_inquiry::Round;
 use headwater_state::State;
 
 use crate::cast::{Cast, Firm};
@@ -34,8 +36,8 @@ pub struct Head {
     state: State,
     /// The highest time up to each snapshot, from 0 on.
     times_ms: Vec<u64>,
-    /// Each snapshot's root over the records, and its count of withdrawals.
-    pub headers: Vec<(Hash, u64)>,
+    /// From 0 on.
+    pub rounds: Vec<Arc<Round>>,
     pub saved_in: BTreeMap<TransferId, u64>,
     spent_by: BTreeMap<EntryId, TransferId>,
     pub links: BTreeMap<Address, Vec<(TransferId, SavedLink)>>,
@@ -46,6 +48,8 @@ pub struct Head {
     records: BTreeMap<Address, Vec<(u64, Account)>>,
     /// The last snapshot whose history is gone.
     pub gone_through: u64,
+    /// Wallets have read another chain of this head.
+    pub is_rival: bool,
     /// Its members seal version 3.
     pub is_upgraded: bool,
     pub links_from: Option<u64>,
@@ -76,7 +80,7 @@ impl Head {
             max_entries,
             state: State::new(&manifest, 0),
             times_ms: vec![0],
-            headers: vec![Default::default()],
+            rounds: vec![round_of(Header::first(&manifest), Vec::new())],
             sweeps: BTreeMap::new(),
             saved_in: BTreeMap::new(),
             spent_by: BTreeMap::new(),
@@ -84,6 +88,7 @@ impl Head {
             spends: BTreeMap::new(),
             records: BTreeMap::new(),
             gone_through: 0,
+            is_rival: false,
             is_upgraded,
             links_from: None,
             settled: None,
@@ -181,8 +186,7 @@ impl Head {
         };
         let round = self.state.replay(inputs);
         self.times_ms.push(self.time_ms(number - 1).max(round.header.time_ms));
-        let accounts = round.header.accounts_root().unwrap_or_default();
-        self.headers.push((accounts, round.header.withdrawals.count));
+        self.rounds.push(with_ids(AppliedRound::new(&round, None)));
         self.links_from = self.links_from.or(self.is_upgraded.then_some(number));
 
         let mut applied = Vec::new();
@@ -259,6 +263,11 @@ impl Head {
         }
     }
 
+    /// One that could follow its last, and never does.
+    pub fn rival_round(&self, transfers: Vec<Transfer>) -> Arc<Round> {
+        round_of(Header { number: self.saved() + 1, ..self.header().clone() }, transfers)
+    }
+
     /// What history says of a transfer that cannot be applied now.
     pub fn outcome(&self, id: TransferId, body: &Body) -> Option<Answer> {
         let is_kept = |id: &TransferId| self.saved_in[id] > self.gone_through;
@@ -274,7 +283,12 @@ impl Head {
     pub fn proven(&self, account: Address, snapshot: u64) -> Proven {
         let written = self.records.get(&account).into_iter().flatten().rfind(|it| it.0 <= snapshot);
         let record = written.map_or(Account::initial(&account), |it| it.1);
-        let accounts = self.headers[snapshot as usize].0;
+        let accounts = self.rounds[snapshot as usize]
+            .applied
+            .header
+            .summary()
+            .and_then(|it| it.accounts)
+            .unwrap_or_default();
         Proven { record, snapshot, accounts, time_ms: self.time_ms(snapshot) }
     }
 
@@ -307,4 +321,15 @@ impl Head {
     pub fn balance_in(&self, address: Address, asset: Asset) -> u64 {
         self.state.balance(&address, asset).0
     }
+}
+
+fn round_of(header: Header, transfers: Vec<Transfer>) -> Arc<Round> {
+    let applied = |(transfer, position)| AppliedTransfer { position, transfer, debits: Vec::new() };
+    let transfers = transfers.into_iter().zip(0..).map(applied).collect();
+    with_ids(AppliedRound { header, certificate: None, events: Vec::new(), transfers })
+}
+
+fn with_ids(applied: AppliedRound) -> Arc<Round> {
+    let ids = applied.transfers.iter().map(|it| it.transfer.id()).collect();
+    Arc::new(Round { applied, ids, payees: Default::default() })
 }

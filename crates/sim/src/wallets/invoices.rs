@@ -2,7 +2,7 @@
 //!
 //! A payment is known by its reference, so nothing here believes the wallets' notes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_book::*;
 use headwater_format::{Address, Body, EntryId, HeadId, Offered, TransferId};
@@ -32,10 +32,16 @@ pub struct Invoice {
     pub was_short: bool,
     /// A whole batch has promised it its money.
     is_promised: bool,
-    /// The ids of the whole batches that it came in, which fail together.
+    /// The ids of the whole batch that has taken it. What is left of that fails together.
     mates: Vec<String>,
+    /// One of them was short while both were open.
+    had_short_mate: bool,
+    /// A link says that it has had too little.
+    is_linked_short: bool,
     /// The time of the header in which a link or a memo first ended it.
     pub ended_ms: Option<u64>,
+    /// When an older wallet first earmarked an entry for it.
+    pub earmarked_ms: Option<u64>,
     /// It was open when the head before settled.
     pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
@@ -87,7 +93,7 @@ pub struct Paid {
 #[derive(Default)]
 pub struct Invoices {
     pub all: BTreeMap<String, Invoice>,
-    by_key: BTreeMap<IdHash, String>,
+    pub by_key: BTreeMap<IdHash, String>,
     /// For each later address of an account its first, and for the first its last.
     pub origins: BTreeMap<Address, Address>,
     pub presents: BTreeMap<Address, Address>,
@@ -132,8 +138,14 @@ impl Invoices {
             *needs.entry(order.pocket()).or_insert(0) += order.cost();
         }
         needs.retain(|it, need| head.balance_in(self.present(it.address), it.asset) < *need);
-        for invoice in self.all.values_mut().filter(|it| is_open(it) && !needs.is_empty()) {
-            invoice.was_short |= invoice.orders.iter().any(|it| needs.contains_key(&it.pocket()));
+        let is_short = |it: &Invoice| {
+            is_open(it) && it.orders.iter().any(|it| needs.contains_key(&it.pocket()))
+        };
+        let short =
+            BTreeSet::from_iter(self.all.iter().filter(|it| is_short(it.1)).map(|it| it.0.clone()));
+        for (id, invoice) in self.all.iter_mut().filter(|it| is_open(it.1) && !short.is_empty()) {
+            invoice.was_short |= short.contains(id);
+            invoice.had_short_mate |= invoice.mates.iter().any(|it| short.contains(it));
         }
     }
 
@@ -152,6 +164,7 @@ impl Invoices {
                 // The payment that it was to stop can overtake it.
                 let is_overtaken =
                     invoice.paid.as_ref().is_some_and(|it| Some(it.transfer) == invoice.loose);
+                invoice.is_linked_short |= why == Unpaid::TooLittle && !invoice.has_ended();
                 invoice.is_stopped_first |=
                     why == Unpaid::Stopped && (!invoice.has_ended() || is_overtaken);
                 invoice.end_in(head);
@@ -260,17 +273,41 @@ impl World {
             matches!(outcome, Err(Refusal::TooLittle { .. })),
             "wallet: a whole batch is not covered",
         );
+        if matches!(outcome, Err(Refusal::TooLittle { .. })) && !self.wallets[wallet].is_command {
+            let read_through = self.engine(wallet).summary().read_through;
+            let is_read = |it: &Paid| {
+                (it.head, it.snapshot <= read_through) == (self.head.id, true)
+                    && !self.lacks(wallet, Some(self.head.time_ms(it.snapshot)))
+            };
+            let is_begun = requests
+                .iter()
+                .any(|it| self.invoices.all[&it.id].paid.as_ref().is_some_and(is_read));
+            require!(W2, !is_begun, "a batch is refused whole, and part of it is paid");
+        }
         let Ok(replies) = outcome else { return Ok(()) };
         self.paths.reach("wallet: a whole batch is taken");
         for (request, reply) in requests.iter().zip(&replies) {
             require!(W2, reply.is_ok(), "a whole batch is taken without {}", request.id);
             self.check_reply(wallet, request, reply)?;
         }
+        let is_rest = replies.iter().flatten().any(|it| {
+            matches!(
+                it.state,
+                State::Ended { ending: Ending::Saved(_) | Ending::Unpaid(Unpaid::TooLittle), .. }
+            )
+        });
+        let is_pending = |it: &Reply| matches!(it, Ok(Report { state: State::Pending(_), .. }));
+        let pending = requests.iter().zip(&replies).filter(|it| is_pending(it.1));
+        let pending = Vec::from_iter(pending.map(|it| it.0.id.clone()));
         for request in requests {
             let invoice = self.invoices.all.get_mut(&request.id).expect("it was sent");
-            invoice.is_promised = invoice.sendings == 1;
-            invoice.mates.extend(requests.iter().map(|it| it.id.clone()));
+            // The rest of a batch that was begun before may fail.
+            invoice.is_promised = invoice.sendings == 1 && !is_rest;
+            if pending.contains(&request.id) {
+                invoice.mates = requests.iter().map(|it| it.id.clone()).collect();
+            }
         }
+        self.invoices.note_shortfalls(&self.head);
         Ok(())
     }
 
@@ -301,7 +338,17 @@ impl World {
             Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
                 let is_first_loot = invoice.is_thiefs()
                     && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
-                let is_copy = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it));
+                // Nothing tells a copy from the firm's own payment while the first ending is hidden.
+                let failed_ms = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
+                // Only its earmark shows which id an older wallet's transfer has paid.
+                let first_ms = failed_ms
+                    .filter(|_| invoice.has_failed_before)
+                    .or(invoice.earmarked_ms)
+                    .or(invoice.ended_ms);
+                let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
+                let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
+                    && (is_hidden || disk.borrow().has_believed_copy.contains(id));
+                disk.borrow_mut().has_believed_copy.extend(passes_for_own.then(|| id.clone()));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
@@ -315,8 +362,7 @@ impl World {
                                 .order
                                 .as_ref()
                                 .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
-                    // The first ending may be in history that this journal has lacked, and the payee has the money.
-                    Ending::Saved(_) if is_copy && disk.borrow().has_lacked => {}
+                    Ending::Saved(_) if passes_for_own => {}
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
@@ -386,8 +432,9 @@ impl World {
             self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
+        let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];
         let has_short_mate =
-            self.invoices.all[id].mates.iter().any(|it| self.invoices.all[it].was_short);
+            *had_short_mate || mates.iter().any(|it| self.invoices.all[it].is_linked_short);
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
         if why == Unpaid::Stopped {

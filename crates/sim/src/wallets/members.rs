@@ -1,16 +1,21 @@
-//! What members tell a wallet, as far as its shell lets that through. A liar can leave out, repeat
-//! old truths, and invent whatever has no proof.
+//! Which lies a wallet is told. Its first member may lie, and its second is honest.
+
+use std::sync::Arc;
 
 use headwater_book::*;
-use headwater_format::{
-    Address, Answer, EntryId, Invalid, Refusal as Refused, Rejection, TransferId, Unproven, hash_of,
-};
+use headwater_format::{Answer, Invalid, Refusal as Refused, Rejection, TransferId};
+use headwater_inquiry::archives::Pager;
+use headwater_inquiry::listings::Group;
+use headwater_inquiry::{self as inquiry, Members, Proofs, Round, Settlement};
 
-use super::head::Head;
-use super::world::{Wallet, World};
+use super::scene::{Scene, View, at_once};
+use super::world::{SECOND_US, World};
+use crate::Verdict;
 
-/// A listing that is worth enough ends after so many entries.
-pub const LEAST_LISTED: usize = 130;
+/// The shell keeps a member this long while no payment ends.
+const TURN_US: u64 = 10 * SECOND_US;
+/// A liar hides a round with so many of the transfers that were last signed.
+const MOST_HIDDEN: usize = 4;
 
 impl World {
     /// Whether it does so this time.
@@ -20,22 +25,88 @@ impl World {
         lies
     }
 
+    /// The shell takes its members in turn, and passes one that takes no transfers.
+    pub fn leave_member(&mut self, index: usize) {
+        let wallet = &mut self.wallets[index];
+        wallet.turn = usize::from(wallet.turn == 0 && !wallet.is_second_deaf);
+        wallet.turn_until_us = self.agenda.now_us() + TURN_US;
+        self.reconnect(index);
+    }
+
+    fn views(&mut self, wallet: usize, lies: bool) -> [View; 2] {
+        let (wallet, saved) = (&self.wallets[wallet], self.head.saved());
+        let pads =
+            !wallet.padding.is_empty() || !wallet.false_offers.is_empty() || wallet.is_denied_money;
+        let is_own = self.has_own_member && !wallet.is_lied_to && !pads;
+        let mut views = [is_own, false].map(|is_own| View::honest(&self.head, is_own));
+        views[wallet.padder].padding = wallet.padding.clone();
+        views[wallet.padder].false_offers = wallet.false_offers.clone();
+        (views[0].lies, views[0].lists_nothing) = (lies, wallet.is_denied_money);
+        if lies && self.dice.percent(70) {
+            views[0].newest = saved + 1 - self.dice.up_to(saved + 1);
+        } else if lies && self.dice.percent(50) {
+            views[0].hidden = self.hidden_round();
+        }
+        views
+    }
+
+    fn hidden_round(&self) -> Option<Arc<Round>> {
+        let last = &self.hoard[self.hoard.len().saturating_sub(MOST_HIDDEN)..];
+        let unsaved = last.iter().filter(|it| !self.head.saved_in.contains_key(&it.id()));
+        self.head.links_from.map(|_| self.head.rival_round(unsaved.cloned().collect()))
+    }
+
+    fn scene(&mut self, wallet: usize, views: [View; 2]) -> Scene<'_> {
+        let wallet = &self.wallets[wallet];
+        Scene {
+            last_head: self.last_head.as_ref().map(|it| &it.0),
+            turn: wallet.turn,
+            // A command is given the ledger only once it needs that.
+            has_ledger: !wallet.is_command || self.head.settled.is_some(),
+            is_confirmed: !(wallet.is_lied_to && self.has_own_member),
+            is_ledger_down: self.is_ledger_down,
+            ..Scene::new(&self.head, &mut self.dice, &wallet.known, views)
+        }
+    }
+
     pub fn status_for(&mut self, wallet: usize) -> HeadStatus {
-        let Head { settled, links_from, height, .. } = self.head;
-        let height =
-            if self.lies_to(wallet) { self.dice.within(0..=2 * height + 50) } else { height };
+        if self.wallets[wallet].turn > 0
+            && self.agenda.now_us() >= self.wallets[wallet].turn_until_us
+        {
+            self.leave_member(wallet);
+        }
+        let (lies, height) =
+            (self.wallets[wallet].turn == 0 && self.lies_to(wallet), self.head.height);
+        let height = if lies { self.dice.within(0..=2 * height + 50) } else { height };
+        let is_said_settled = self.head.settled.is_some() ^ (lies && self.dice.percent(25));
+        let mut needs_ledger = false;
+        if is_said_settled && self.wallets[wallet].known.settled.get().is_none() {
+            let views = self.views(wallet, lies);
+            let scene = &self.scene(wallet, views);
+            let (head, member) = (scene.head, scene.member(scene.turn));
+            let truth = |_| Settlement { header: head.header().clone(), time_ms: head.settled_ms };
+            let on_ledger =
+                scene.has_ledger.then(|| std::future::ready(Ok(head.settled.map(truth))));
+            let shown = at_once(inquiry::settlement(on_ledger, member.newest_header()))
+                .expect("it answers");
+            needs_ledger = shown.is_none() && !scene.has_ledger;
+            scene.known.settled.set(shown.map(|it| (it.header.number, it.time_ms)));
+        }
+        self.wallets[wallet].needs_ledger = needs_ledger;
+        let (settled, settled_ms) = self.wallets[wallet].known.settled.get().unzip();
+        let (links_from, is_saving) = (self.head.links_from, !self.is_stalled());
         HeadStatus {
             settled,
-            settled_ms: self.head.settled_ms,
-            needs_ledger: height != self.head.height && height % 4 == 0,
+            settled_ms: settled_ms.flatten(),
+            needs_ledger,
             links_from,
-            is_saving: !self.is_stalled(),
+            is_saving,
             height,
         }
     }
 
     /// None if it takes the transfer after all.
-    pub fn false_answer(&mut self) -> Option<Answer> {
+    pub fn false_answer(&mut self, wallet: usize, id: TransferId) -> Option<Answer> {
         let invalid = [
             Invalid::InputMissing,
             Invalid::UnpaidListFull,
@@ -52,161 +123,70 @@ impl World {
             Answer::Rejected(Rejection::Settled),
             Answer::Rejected(Rejection::Spent { by: TransferId([1; 32]) }),
         ];
-        self.dice.percent(50).then(|| self.dice.one_of(&answers))
+        let answer = self.dice.percent(50).then(|| self.dice.one_of(&answers))?;
+        // It says that only if it does not get away with `saved`.
+        let (snapshot, mut views) =
+            (self.head.saved() + self.dice.within(0..=1), self.views(wallet, true));
+        views[0].hidden = self.hidden_round();
+        let scene = &self.scene(wallet, views);
+        let is_believed =
+            at_once(inquiry::confirm(&scene.member(0), [(snapshot, id)].into())).is_ok();
+        Some(if is_believed { Answer::Saved { snapshot } } else { answer })
     }
 
-    pub fn answer(&mut self, wallet: usize, question: Question) -> Event {
-        let answer = self.make_answer(wallet, question.clone());
-        self.note_denial(wallet, &question, &answer);
-        answer
-    }
-
-    fn make_answer(&mut self, wallet: usize, question: Question) -> Event {
-        let (lies, saved) = (self.lies_to(wallet), self.head.saved());
-        // The snapshot that it passes off as the newest.
-        let newest = if lies && self.dice.percent(70) {
-            saved + 1 - self.dice.up_to(saved + 1)
-        } else {
-            saved
+    /// None if no member gives one that counts, and the shell must ask again.
+    pub fn answer(&mut self, wallet: usize, question: &Question) -> Verdict<Option<Event>> {
+        let answer = match *question {
+            Question::Links { book: of, .. } | Question::Spends { of, .. }
+                if of.head != self.head.id =>
+            {
+                Some(self.read_archive(of, question))
+            }
+            _ => self.ask_members(wallet, question)?,
         };
+        answer.iter().for_each(|it| self.note_denial(wallet, question, it));
+        Ok(answer)
+    }
+
+    fn ask_members(&mut self, wallet: usize, question: &Question) -> Verdict<Option<Event>> {
+        let lies = self.lies_to(wallet);
+        let mut views = self.views(wallet, lies);
         match question {
-            Question::Record(account) => Event::Record(account, self.head.proven(account, newest)),
-            Question::Links { book, after, .. } if book.head == self.head.id => {
-                Event::Links(self.links(book.account, after, newest, lies))
+            Question::Offers { offers, .. } if lies && self.dice.percent(50) => {
+                views[0].false_offers = offers.clone()
             }
-            Question::Spends { of, first, can_check, .. } if of.head == self.head.id => {
-                let mut page = spends(&self.head, of.account, first, newest, self.dice.up_to(200));
-                page.spends.retain(|_| !(lies && can_check && self.dice.percent(30)));
-                Event::Spends(page)
+            Question::Links { .. } if lies && self.dice.percent(20) => {
+                views[0].gone_through =
+                    self.dice.within(0..=views[0].newest).max(self.head.gone_through);
+                match self.feigns_gaps {
+                    true => views[1] = views[0].clone(),
+                    false => views[1].is_silent = self.dice.percent(50),
+                }
             }
-            Question::Links { book: of, .. } | Question::Spends { of, .. } => {
-                self.read_archive(of, question)
-            }
-            Question::Entries { pocket, wanted } => {
-                Event::Entries(pocket, Unproven::new(self.listing(wallet, pocket, &wanted, lies)))
-            }
-            Question::Offers { ticket, offers, .. } => {
-                let open = offers
-                    .iter()
-                    .filter_map(|it| self.head.offer(it.entry).or(lies.then_some(*it)));
-                Event::Offers { ticket, open: Unproven::new(open.collect()) }
-            }
-            Question::Clock => Event::Clock { time_ms: self.head.time_ms(newest) },
-            Question::Payouts { snapshot, accounts } => {
-                let is_kept = snapshot > self.head.gone_through || snapshot == saved;
-                let header = self.head.headers.get(snapshot as usize);
-                let header = header.filter(|it| it.0 == accounts && is_kept);
-                Event::Payouts(header.map(|it| (it.1, self.head.paid_in_order().min(it.1))))
-            }
-            Question::PaidOut(_) if self.is_ledger_down => Event::PaidOut(Vec::new()),
-            Question::PaidOut(ids) => Event::PaidOut(
-                ids.iter().map(|id| self.heads().find_map(|it| it.payout(id))).collect(),
-            ),
+            _ => {}
         }
+        let has_all = views[1].gone_through == 0;
+        let scene = &self.scene(wallet, views);
+        let in_group = Group::of(question).and_then(|it| at_once(it.ask(&scene)).ok()?.0.pop());
+        let answer = in_group.or_else(|| at_once(inquiry::answer(&scene, question)).ok());
+        let has_gap = matches!(&answer, Some(Event::Links(page)) if page.gone_until_ms.is_some());
+        require!(W3, !(has_gap && has_all), "history counts as gone, and a member has it");
+        Ok(answer)
     }
 
-    fn listing(&mut self, wallet: usize, pocket: Pocket, wanted: &Wanted, lies: bool) -> Listing {
-        let mut coins = self.head.entries(pocket);
-        coins.retain(|_| !lies || wanted.is_decisive || self.dice.percent(50));
-        if lies && self.dice.percent(30) {
-            let id = EntryId(hash_of("invented entry", &self.dice.any()).0);
-            let (amount, other) = (self.dice.up_to(u64::MAX), pocket.address.number ^ 1);
-            match id.0[0] % 2 {
-                0 => coins.push(Coin { id, amount }),
-                // The same key signs for these.
-                _ => coins.extend(self.head.coins(pocket.address.sub_account(other))),
-            }
-        }
-        let Wallet { padding, padder, .. } = &self.wallets[wallet];
-        let is_short = coins.iter().map(|it| u128::from(it.amount)).sum::<u128>() < wanted.enough;
-        let is_asked = *padder == 0 || (wanted.is_decisive && is_short);
-        let is_heard = is_asked && (padding.is_empty() || !wanted.passed_over.contains(padder));
-        let teller = if is_heard { *padder } else { 1 - padder };
-        coins.extend(padding.iter().filter(|_| is_heard));
-        let (all, mut worth, mut count) = (coins.len(), 0, 0);
-        while count < all && (count < LEAST_LISTED || worth < wanted.enough) {
-            (worth, count) = (worth + u128::from(coins[count].amount), count + 1);
-        }
-        let coins = coins.into_iter().take(count).collect();
-        Listing { coins, has_more: count < all, teller, is_in_use: teller == 0 }
-    }
-
-    fn read_archive(&mut self, of: Scope, question: Question) -> Event {
-        let Some((head, true)) = self.last_head.as_ref().filter(|it| it.0.id == of.head) else {
+    fn read_archive(&mut self, of: Scope, question: &Question) -> Event {
+        let is_there = |head: &super::head::Head| {
+            head.id == of.head && head.gone_through < head.saved().max(1)
+        };
+        let Some((head, true)) = self.last_head.as_ref().filter(|it| is_there(&it.0)) else {
             return Event::Unreadable;
         };
         self.paths.reach("wallet: an archive is read");
-        match question {
-            Question::Links { after, .. } => {
-                Event::Links(links(head, of.account, after, head.saved(), head.gone_through, 5))
-            }
-            Question::Spends { first, .. } => {
-                Event::Spends(spends(head, of.account, first, head.saved(), 50))
-            }
-            _ => unreachable!("only history is in an archive"),
-        }
+        let count = self.dice.up_to(50) as usize;
+        let rounds = |first: u64| {
+            let kept = &head.rounds[first.max(head.gone_through + 1).min(head.saved()) as usize..];
+            Ok(kept.iter().take(count).map(|it| it.applied.clone()).collect())
+        };
+        Pager { settled: head.saved(), rounds }.answer(question).expect("it can be read")
     }
-
-    fn links(&mut self, book: Address, after: TransferId, newest: u64, lies: bool) -> Links {
-        let (limit, mut gone_through) = (self.dice.up_to(40) as usize, self.head.gone_through);
-        let feigns = lies && self.feigns_gaps && self.dice.percent(20);
-        if feigns {
-            gone_through = self.dice.within(0..=newest).max(gone_through);
-        }
-        let mut page = links(&self.head, book, after, newest, gone_through, limit);
-        // The shell takes the time of a gap from what is proven to follow it.
-        if lies && page.gone_until_ms.is_some() {
-            let until_ms = page.links.first().map_or(self.head.time_ms(newest), |it| it.time_ms);
-            page.gone_until_ms = Some(until_ms);
-        } else if lies && !page.links.is_empty() && self.dice.percent(30) {
-            page.links.remove(self.dice.index(page.links.len()));
-        }
-        page
-    }
-}
-
-pub(super) fn links(
-    head: &Head,
-    book: Address,
-    after: TransferId,
-    newest: u64,
-    gone_through: u64,
-    limit: usize,
-) -> Links {
-    let all = head.links.get(&book).map_or(&[][..], Vec::as_slice);
-    let next = all.iter().position(|it| it.0 == after).map_or(0, |at| at + 1);
-    let end = all.partition_point(|it| it.1.snapshot <= newest);
-    let kept = all.partition_point(|it| it.1.snapshot <= gone_through).min(end);
-    if next > end {
-        return Links { end: Some(head.proven(book, newest)), ..Links::default() };
-    }
-    let links = &all[next.max(kept)..end];
-    Links {
-        gone_until_ms: (next < kept).then(|| head.time_ms(gone_through)),
-        end: (links.len() <= limit).then(|| head.proven(book, newest)),
-        links: links.iter().take(limit).map(|it| it.1.clone()).collect(),
-    }
-}
-
-pub(super) fn spends(
-    head: &Head,
-    address: Address,
-    first: u64,
-    newest: u64,
-    rounds: u64,
-) -> Spends {
-    if first <= head.gone_through {
-        let (gone_until_ms, through) = (Some(head.time_ms(head.gone_through)), head.gone_through);
-        let ends_memos = head.links_from.is_some_and(|it| it <= through + 1);
-        return Spends { gone_until_ms, ends_memos, through, ..Spends::default() };
-    }
-    let through = newest.min(first + rounds - 1).max(first - 1);
-    let all = head.spends.get(&address).into_iter().flatten();
-    let spends: Vec<_> =
-        all.filter(|it| (first..=through).contains(&it.snapshot)).cloned().collect();
-    let first_use = spends.iter().find(|it| !old::Memo::returns_loan(&it.outputs));
-    let early = first..=first_use.map_or(through, |it| it.snapshot);
-    let sweeps = head.sweeps.get(&address).into_iter().flatten();
-    let swept_in = sweeps.filter(|it| early.contains(&it.0)).map(|it| (it.1, it.2)).collect();
-    Spends { spends, swept_in, through, is_last: through >= newest, ..Spends::default() }
 }

@@ -15,6 +15,7 @@ mod past;
 mod refusals;
 mod rest;
 mod rough;
+mod scene;
 #[cfg(test)]
 mod tests;
 mod thief;

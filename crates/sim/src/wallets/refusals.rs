@@ -19,6 +19,14 @@ impl World {
             || self.wallets[wallet].disk.0.borrow().inherited.contains(&request.id)
     }
 
+    /// Whether the order is from after the settlement: by its date, or else by when this journal got it.
+    pub fn is_for_next_head(&self, wallet: usize, id: &str, created_at_ms: Option<u64>) -> bool {
+        let taken_ms = self.wallets[wallet].disk.0.borrow().taken_ms.get(id).copied();
+        self.head
+            .settled_ms
+            .is_some_and(|it| created_at_ms.or(taken_ms).is_none_or(|date| date >= it))
+    }
+
     pub fn check_refusal(&mut self, wallet: usize, request: &Request, why: &Refusal) -> Verdict {
         let (id, invoices) = (&request.id, &self.invoices);
         let (invoice, disk) = (&invoices.all[id], self.wallets[wallet].disk.0.borrow());
@@ -54,15 +62,10 @@ impl World {
                 require!(W2, !must_know, "{id} had ended, and is lost");
                 request.action == Action::Look
             }
-            Refusal::Settled => self.head.settled_ms.is_some_and(|it| {
-                let own = &self.wallets[wallet];
-                let mut pending = own.engine.iter().flat_map(|it| it.open_tasks(usize::MAX));
-                match request.created_at_ms {
-                    Some(date) => date >= it,
-                    None if own.is_command => request.action == Action::Cancel,
-                    None => !pending.any(|task| task.id == *id && task.made_by_ms() < Some(it)),
-                }
-            }),
+            Refusal::Settled => {
+                let is_freed = self.wallets[wallet].is_command && request.created_at_ms.is_none();
+                !is_freed && self.is_for_next_head(wallet, id, request.created_at_ms)
+            }
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
@@ -84,7 +87,7 @@ impl World {
             Refusal::StandingBy => self.wallets[wallet].stands_by,
             // The calm shows that it ends.
             Refusal::CatchingUp => true,
-            Refusal::NeedsLedger => self.wallets[wallet].has_heard_lies,
+            Refusal::NeedsLedger => self.wallets[wallet].needs_ledger,
             Refusal::Busy | Refusal::LongRead | Refusal::Elsewhere(_) => false,
         };
         require!(W3, is_due, "{id} is refused for no reason: {why:?}");

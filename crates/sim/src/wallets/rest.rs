@@ -2,7 +2,6 @@
 
 use headwater_book::*;
 
-use super::members::LEAST_LISTED;
 use super::world::{SECOND_US, World};
 use crate::Verdict;
 
@@ -71,12 +70,7 @@ impl World {
         for address in addresses {
             let has = u128::from(self.head.balance(address));
             let said = self.engine(wallet).funds(address).available;
-            let is_cut_short = said.is_none() && self.head.coins(address).len() > LEAST_LISTED;
-            require!(
-                W2,
-                said == Some(has) || is_cut_short,
-                "an address has {has}, and is said to have {said:?}"
-            );
+            require!(W2, said == Some(has), "an address has {has}, and is said to have {said:?}");
         }
         Ok(())
     }

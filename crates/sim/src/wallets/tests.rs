@@ -10,6 +10,7 @@ mod listings;
 mod market;
 mod notes;
 mod payouts;
+mod proofs;
 mod reuses;
 mod stops;
 mod thieves;
@@ -37,7 +38,7 @@ impl World {
         let mut world = World::new(seed);
         world.head = Head::new(0, 1_000_000, is_upgraded);
         (world.is_calm, world.skew_ms, world.longest_delay_us) = (true, 0, 2000);
-        world.signers = vec![account(MAIN), account(SIDE)];
+        (world.signers, world.has_own_member) = (vec![account(MAIN), account(SIDE)], true);
         world.wallets.resize_with(2, Default::default);
         [MAIN, SIDE].into_iter().for_each(|at| world.deposit(world.address(at), 1000));
         world.wait(1).map(|()| world)
@@ -63,6 +64,8 @@ impl World {
 
     fn lose_history(&mut self) {
         self.head.gone_through = self.head.saved();
+        // The first header that is kept dates the gap.
+        self.run_round(&[]).unwrap();
     }
 
     /// It is created now, and may be sent for either account. Returns its output.
@@ -290,14 +293,17 @@ fn a_new_account_pays_nothing_until_its_formers_book_is_closed() {
 #[test]
 fn a_liar_cannot_show_a_settled_book_without_its_last_links() {
     let story = |seed| {
+        // An old record of the side account would hide its whole book.
+        let payer = if seed % 4 == 0 { MAIN } else { SIDE };
         let mut world = World::scripted(seed, true)?;
-        world.serve(0)?;
+        world.start(0, Role::Service, vec![account(payer)]);
+        world.wait(2)?;
         world.invoice("rent", 5);
-        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        assert!(is_saved(&world.pay(0, "rent", payer)?));
         world.settle();
         world.wallets[1].is_lied_to = true;
-        world.serve(1)?;
-        world.pay(1, "rent", MAIN)
+        world.start(1, Role::Service, world.signers.clone());
+        world.pay(1, "rent", payer)
     };
     assert_needs("wallet-ends-on-any-record", Promise::W2, story, is_saved);
 }
@@ -472,13 +478,17 @@ fn a_payment_gathers_more_entries_than_one_transfer_takes() {
 
 #[test]
 fn an_order_that_no_head_could_save_holds_up_no_other() {
-    let mut world = World::scripted(0, true).unwrap();
-    world.start(0, Role::Service, world.signers.clone());
-    for (id, amount) in [("nothing", 0), ("rent", 5)] {
-        world.invoice(id, amount);
-        world.request(0, world.order_for(0, id, MAIN)).unwrap();
-    }
-    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+    let story = || {
+        let mut world = World::scripted(0, true).unwrap();
+        world.start(0, Role::Service, world.signers.clone());
+        for (id, amount) in [("nothing", 0), ("rent", 5)] {
+            world.invoice(id, amount);
+            world.request(0, world.order_for(0, id, MAIN)).unwrap();
+        }
+        is_saved(&world.pay(0, "rent", MAIN).unwrap())
+    };
+    assert!(story());
+    assert_eq!(with_mutant("wallet-sets-nothing-aside", story), Some(false));
 }
 
 #[test]
@@ -501,6 +511,7 @@ fn an_old_journals_earmark_still_shows_its_payment_when_history_turns_up() {
         let output = world.invoice("rent", 5);
         let payment = world.earmark(&mut past, world.address(MAIN), IdHash::of("rent"), &output)?;
         let known = world.head.saved();
+        world.run_round(&[])?;
         world.wallets[0].disk = world.old_journal(&past, 7, false);
         world.wait(1)?;
         assert!(world.run_now(&payment.unwrap())?);

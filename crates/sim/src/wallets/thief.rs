@@ -6,7 +6,7 @@ use headwater_format::{
 };
 
 use super::head::witnessed;
-use super::world::{World, key, outsider};
+use super::world::{World, key, outsider, owner};
 use crate::Verdict;
 
 pub struct Thief {
@@ -99,15 +99,15 @@ impl World {
             return Ok(());
         };
         let (key, is_paid) = (IdHash::of(&id), self.dice.percent(50));
-        let reasons = [Unpaid::Cancelled, Unpaid::TooLittle, Unpaid::Stopped, Unpaid::Settled];
+        use Unpaid::*;
+        let reasons = [Cancelled, TooLittle, Stopped, Settled, Expired, OfferGone, OtherTerms];
         let why = if self.has_bold_thief { self.dice.one_of(&reasons) } else { reasons[0] };
-        link.note = if is_paid { Note::Paid(key) } else { Note::Unpaid(key, why) }.bytes();
-        let transfer = self.link_with(
-            &thief.keys,
-            link,
-            coin.filter(|_| is_paid),
-            loot.filter(|_| is_paid).into_iter().collect(),
-        );
+        let loot;
+        (link.note, loot) = match is_paid {
+            true => self.false_payment(key, coin.map_or(0, |it| it.amount)),
+            false => (Note::Unpaid(key, why).bytes(), Vec::new()),
+        };
+        let transfer = self.link_with(&thief.keys, link, coin.filter(|_| is_paid), loot);
         let is_first = !self.invoices.all[&id].has_ended();
         if self.run_now(&transfer)? {
             self.paths.reach("wallet: a thief ends an id");
@@ -117,6 +117,31 @@ impl World {
             invoice.end_in(&self.head);
         }
         Ok(())
+    }
+
+    /// A note and outputs that pay anyone under that id: in the head, on the ledger, or in a list.
+    fn false_payment(&mut self, key: IdHash, amount: u64) -> (Vec<u8>, Vec<Output>) {
+        let payees = [
+            outsider("thief"),
+            outsider("payee"),
+            Address::owner_only(owner()),
+            self.any_address().account(),
+        ];
+        let (payee, to_main_ledger) = (self.dice.one_of(&payees), self.dice.percent(40));
+        let output = |amount| Output {
+            reference: "loot".into(),
+            to_main_ledger,
+            ..Output::new(amount, payee)
+        };
+        let mut keys = [key, IdHash::of("loot")];
+        keys.rotate_left(self.dice.index(2));
+        match amount {
+            0 => (Note::Paid(key).bytes(), Vec::new()),
+            2.. if self.dice.percent(30) => {
+                (Note::listing(&keys), vec![output(1), output(amount - 1)])
+            }
+            _ => (Note::Paid(key).bytes(), vec![output(amount)]),
+        }
     }
 
     /// Pays the very order of an id that is over.
@@ -172,7 +197,7 @@ impl World {
         let elsewhere = Scope { head: HeadId([9; 32]), account: own };
         let firms = Scope { head, account: self.any_address().account() };
         let some_last = Some(TransferId([9; 32])).filter(|_| self.dice.percent(50));
-        let note = match self.dice.index(if self.has_bold_thief { 9 } else { 6 }) {
+        let note = match self.dice.index(if self.has_bold_thief { 11 } else { 6 }) {
             0 => return Ok((vec![200, 1, 2], true)),
             1 => Note::Book { of: elsewhere, last: some_last },
             2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None, vouches },
@@ -190,6 +215,8 @@ impl World {
                 let of = Scope { head, account: own.sub_account(1) };
                 return Ok((Note::Book { of, last: some_last }.bytes(), false));
             }
+            9 => Note::Nonce(self.dice.any()),
+            10 => return Ok((Vec::new(), false)),
             7 | 8 => {
                 let all = self.signers.iter().flat_map(|it| it.formers.iter().chain([&it.address]));
                 let all: Vec<_> = all.copied().chain([own]).collect();

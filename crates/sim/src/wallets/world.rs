@@ -7,14 +7,15 @@ use std::sync::Arc;
 use headwater_book::order_log;
 use headwater_book::*;
 use headwater_format::{
-    Address, Answer, Body, Entry, Invalid, PublicKey, Refusal as Refused, SecretKey, Transfer,
-    TransferId,
+    Address, Answer, Body, Entry, Invalid, Offered, PublicKey, Refusal as Refused, SecretKey,
+    Transfer, TransferId,
 };
 
 use super::disk::{Disk, SharedDisk};
 use super::gaps::Gaps;
 use super::head::{Head, LANES, witnessed};
 use super::invoices::Invoices;
+use super::scene::Known;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::findings::Fingerprint;
@@ -55,6 +56,7 @@ pub struct Run {
     pub wallet: usize,
     number: u64,
     connection: u64,
+    member: usize,
 }
 
 pub enum Step {
@@ -77,13 +79,24 @@ pub struct Wallet {
     pub stands_by: bool,
     pub commits: u64,
     pub frozen_until_us: u64,
-    /// Its member lies.
+    pub known: Known,
+    /// The member that gets its transfers, and until when the second does.
+    pub turn: usize,
+    pub turn_until_us: u64,
+    /// That one answers questions, and takes no transfers.
+    pub is_second_deaf: bool,
+    /// It has no ledger, and was last told that the head has settled.
+    pub needs_ledger: bool,
+    /// Its first member lists no entries, and refuses each transfer that spends any.
+    pub is_denied_money: bool,
+    /// Its first member lies.
     pub is_lied_to: bool,
     pub has_heard_lies: bool,
     /// Its transfers take so much longer to reach the head.
     pub lag_us: u64,
-    /// What one of two members adds to each listing, and which. The first is in use.
+    /// What one of two members adds to each listing and shows open, and which.
     pub padding: Vec<Coin>,
+    pub false_offers: Vec<Offered>,
     pub padder: usize,
     /// In this run: what it was denied of history, and whether it has got to pay.
     pub denied: Gaps,
@@ -139,6 +152,8 @@ pub struct World {
     /// Callers also withdraw in bulk, and trade.
     pub is_diverse: bool,
     pub has_bold_thief: bool,
+    /// A wallet's first member is the firm's own, while it does not lie.
+    pub has_own_member: bool,
     pub pays_out: bool,
     pub is_ledger_down: bool,
     pub is_calm: bool,
@@ -178,6 +193,7 @@ impl World {
             is_rough: super::rough::is_rough(seed),
             is_diverse: super::rough::is_diverse(seed),
             has_bold_thief: super::thief::is_bold(seed),
+            has_own_member: !seed.is_multiple_of(3),
             pays_out: true,
             is_ledger_down: false,
             is_calm: false,
@@ -234,8 +250,14 @@ impl World {
                 self.agenda.at(self.silent_until_us, step)
             }
             Step::Ask(run, question) => {
-                let (answer, delay_us) = (self.answer(run.wallet, question), self.delay_us());
-                self.agenda.after(delay_us, Step::Tell(run, answer));
+                match (self.answer(run.wallet, &question)?, self.delay_us()) {
+                    (Some(answer), delay_us) => {
+                        self.agenda.after(delay_us, Step::Tell(run, answer))
+                    }
+                    (None, delay_us) => {
+                        self.agenda.after(TICK_US + delay_us, Step::Ask(run, question))
+                    }
+                }
             }
             Step::Submit(run, transfers) => {
                 transfers.into_iter().for_each(|it| self.take_in(run, it))
@@ -306,7 +328,7 @@ impl World {
             disowned: self.disowned.clone(),
         };
         let old = &self.wallets[index];
-        let run = Run { wallet: index, number: old.run.number + 1, connection: 0 };
+        let run = Run { wallet: index, number: old.run.number + 1, ..Run::default() };
         self.wallets[index] = Wallet {
             ids: tasks.iter().map(|task| (task.key, task.id.clone())).collect(),
             engine: Some(Engine::new(config, cache, tasks).expect("its cache was checked")),
@@ -330,6 +352,7 @@ impl World {
 
     pub fn reconnect(&mut self, wallet: usize) {
         self.wallets[wallet].run.connection += 1;
+        self.wallets[wallet].run.member = self.wallets[wallet].turn;
         self.agenda.after(0, Step::Tell(self.wallets[wallet].run, Event::Connected));
     }
 
@@ -407,7 +430,7 @@ impl World {
     }
 
     fn release(&mut self, index: usize, effects: Effects) -> Verdict {
-        let wallet = &mut self.wallets[index];
+        let (now_ms, wallet) = (self.wall_ms(), &mut self.wallets[index]);
         let (engine, run) = (wallet.engine.as_mut().expect("it runs"), wallet.run);
         let Effects { tasks, transfers, questions, decided, batches, notices } = effects;
         let mut disk = wallet.disk.0.borrow_mut();
@@ -415,6 +438,7 @@ impl World {
         disk.seal = Some(engine.whole_sum());
         if !tasks.is_empty() && !wallet.is_command {
             disk.orders.extend(order_log::commit(self.head.id, wallet.commits, &tasks));
+            tasks.iter().for_each(|it| _ = disk.taken_ms.entry(it.id.clone()).or_insert(now_ms));
             disk.taken.extend(tasks.into_iter().map(|task| task.id));
             wallet.commits += 1;
         }
@@ -474,8 +498,12 @@ impl World {
 
     fn note(&mut self, wallet: usize, notice: Notice) {
         self.trace(|| format!("wallet {wallet}: {notice:?}"));
-        self.paths.reach(match notice {
-            Notice::CaughtUp | Notice::LongRead(_) | Notice::DisputedListing => return,
+        let path = match notice {
+            Notice::CaughtUp | Notice::LongRead(_) => return,
+            Notice::DisputedListing => {
+                self.leave_member(wallet);
+                "wallet: two members differ, and it leaves the one in use"
+            }
             Notice::OtherSpender(_) => "wallet: another spender took its entries",
             Notice::SecondPayment(_) => "wallet: an id that has ended is paid by another",
             Notice::OtherWriter { .. } => "wallet: another writer took its tip",
@@ -492,9 +520,11 @@ impl World {
             Notice::Corrected(_) => "wallet: an old ending is corrected",
             Notice::Dropped { id } => {
                 self.wallets[wallet].disk.0.borrow_mut().taken.remove(&id);
+                self.wallets[wallet].disk.0.borrow_mut().taken_ms.remove(&id);
                 "wallet: a pending order is given up"
             }
-        });
+        };
+        self.paths.reach(path);
     }
 
     fn answer_with(&mut self, run: Run, tag: u64, answer: Answer) {
@@ -510,7 +540,15 @@ impl World {
         self.hoard.push(transfer.clone());
         let is_late = transfer.body.valid_until.is_some_and(|it| it + 1 < self.head.height);
         let refusal = match self.head.outcome(unsigned.id, &transfer.body) {
-            _ if self.lies_to(run.wallet) => self.false_answer(),
+            _ if run.member == 0 && self.lies_to(run.wallet) => {
+                self.false_answer(run.wallet, unsigned.id)
+            }
+            _ if run.member == 0
+                && self.wallets[run.wallet].is_denied_money
+                && !transfer.body.outputs.is_empty() =>
+            {
+                Some(Answer::for_invalid(Invalid::InputMissing))
+            }
             Some(outcome) => Some(outcome),
             None if is_late => Some(Answer::Refused(Refused::Stalled)),
             None if self.is_stalled() && self.dice.percent(70) => {

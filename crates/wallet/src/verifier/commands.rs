@@ -1,5 +1,7 @@
 //! Checks of what a command is told beside its engine.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Condition, ErrorCode};
@@ -11,7 +13,12 @@ use crate::report::NEEDS_LEDGER;
 
 impl Verifier {
     /// For a transfer that is in no book. Fails if a final answer is not proven.
-    pub async fn check_answer(&self, client: &Client, body: &Body, answer: Answer) -> Result<()> {
+    pub async fn check_answer(
+        self: &Arc<Self>,
+        client: &Client,
+        body: &Body,
+        answer: Answer,
+    ) -> Result<()> {
         match answer {
             Answer::Saved { snapshot } => {
                 self.confirm(client, [(snapshot, body.id())].into()).await

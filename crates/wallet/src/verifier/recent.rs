@@ -5,8 +5,7 @@ use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, Weak};
 
-use headwater_format::{AppliedRound, TransferId};
-use headwater_store::{Lens, Movement, Party, Payees};
+use headwater_inquiry::Round;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 /// Some 30 MB, and over a second of a wallet at its fastest.
@@ -14,21 +13,9 @@ const MAX_SIZE: usize = 250_000;
 /// A reader takes no more than these, so that it does not count as using all.
 const MOST_AT_ONCE: usize = 256;
 
-pub struct Round {
-    pub applied: AppliedRound,
-    pub ids: Vec<TransferId>,
-    pub payees: Payees,
-}
-
-impl Round {
-    pub fn movements(&self, lens: Lens, party: Party) -> impl Iterator<Item = Movement> {
-        lens.movements(&self.applied, party).map(|it| self.payees.name(it))
-    }
-
-    fn size(&self) -> usize {
-        let bodies = self.applied.transfers.iter().map(|it| &it.transfer.body);
-        4 + bodies.map(|body| 2 + body.inputs.len() + body.outputs.len()).sum::<usize>()
-    }
+fn size_of(round: &Round) -> usize {
+    let bodies = round.applied.transfers.iter().map(|it| &it.transfer.body);
+    4 + bodies.map(|body| 2 + body.inputs.len() + body.outputs.len()).sum::<usize>()
 }
 
 #[derive(Default)]
@@ -95,7 +82,7 @@ impl Recent {
             let number = round.applied.header.number;
             if let Entry::Vacant(place) = kept.rounds.entry(number) {
                 place.insert((round.clone(), 0));
-                kept.size += round.size();
+                kept.size += size_of(round);
             }
             kept.take_up(number);
         }
@@ -103,7 +90,7 @@ impl Recent {
             && let Some((_, number)) = kept.by_use.pop_first()
             && let Some((oldest, _)) = kept.rounds.remove(&number)
         {
-            kept.size -= oldest.size();
+            kept.size -= size_of(&oldest);
         }
     }
 }

@@ -8,7 +8,7 @@ use headwater_format::{Address, EventKind};
 use headwater_store::{Lens, Movement, MovementKind, Party};
 use tokio::sync::OnceCell;
 
-use super::recent::Round;
+use super::Round;
 
 /// Some 30 MB.
 const MAX_SIZE: usize = 250_000;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use headwater_book::Payable;
 use headwater_client::Client;
 use headwater_client::api::{Condition, MAX_LIMIT, SnapshotsQuery};
-use headwater_format::{Address, Entry, EntryId, Hash, Header, ListRef, TransferId};
+use headwater_format::{Address, Entry, EntryId, Header, ListRef, TransferId};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -26,26 +26,21 @@ pub struct Withdrawal {
 }
 
 impl Verifier {
-    /// See [`headwater_book::Question::Payouts`].
-    pub(crate) async fn payouts(
+    /// See [`headwater_inquiry::Proofs::header_with_paid`].
+    pub(super) async fn header_with_paid(
         &self,
         client: &Client,
         snapshot: u64,
-        accounts: Hash,
-    ) -> Result<(u64, u64)> {
+    ) -> Result<(Header, u64)> {
         let certificate = client.snapshot(snapshot).await?;
         let header = self.certified(client, certificate.clone()).await?;
-        let root = header.summary().and_then(|it| it.accounts).unwrap_or_default();
-        if (header.number, root) != (snapshot, accounts) {
-            Err(lie(format!("its snapshot {snapshot} is of another chain than the book")))?;
-        }
         let first = header.withdrawals.first_unpaid;
         // What the header shows must not wait for a ledger that is down.
         let paid = timeout(LEDGER_PATIENCE, self.count_paid(first, &certificate.unpaid)).await;
         let paid = paid.unwrap_or(Ok(0)).inspect_err(|error| {
             debug!("the main ledger does not say which withdrawals it has paid: {error:#}")
         });
-        Ok((header.withdrawals.count, first + paid.unwrap_or(0)))
+        Ok((header, paid.unwrap_or(0)))
     }
 
     /// See [`headwater_book::Question::PaidOut`].

@@ -1,5 +1,7 @@
 //! Listings of entries that are false, or very long.
 
+use headwater_format::{Asset, EntryId, Offer, Offered};
+
 use super::*;
 
 /// The member lists a customer's 5,000 as the account's, which has 1,000.
@@ -67,15 +69,78 @@ fn very_many_entries_are_merged_a_part_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a liar that takes no transfers keeps an order waiting")]
+fn a_liar_fails_no_order_while_the_honest_member_is_briefly_out_of_reach() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        (world.wallets[0].is_denied_money, world.wallets[0].is_second_deaf) = (true, true);
+        world.invoice("rent", 5);
+        assert!(is_pending(&world.pay(0, "rent", MAIN)?));
+        world.wallets[0].is_second_deaf = false;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-gives-a-teller-no-turn", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn nor_while_the_head_has_no_room_for_it() {
+    let story = |seed| {
+        let (mut world, crowd) = (World::scripted(seed, true)?, Address::owner_only(owner()));
+        world.pays_out = false;
+        for _ in 0..headwater_format::limits::MAX_UNPAID {
+            world.fund_now(crowd, 1)?;
+            let output = Output { to_main_ledger: true, ..Output::new(1, crowd) };
+            world.run_now(&witnessed(
+                Body::new(vec![world.head.coins(crowd)[0].id], vec![output]),
+                [owner()],
+            ))?;
+        }
+        world.serve(0)?;
+        world.wallets[0].is_denied_money = true;
+        world.invoice("out", 5);
+        world.invoices.all.get_mut("out").unwrap().orders[MAIN].output.to_main_ledger = true;
+        assert!(is_pending(&world.pay(0, "out", MAIN)?));
+        world.wait(100)?;
+        world.head.pay_out();
+        world.wait(15)?;
+        world.pay(0, "out", MAIN)
+    };
+    assert_needs("wallet-tries-no-listing", Promise::W2, story, is_saved);
+}
+
+#[test]
 fn an_unaffordable_order_fails_although_a_member_that_is_never_in_use_invents_money() {
-    let mut world = World::scripted(0, true).unwrap();
-    world.serve(0).unwrap();
-    let invented = Coin { id: headwater_format::EntryId([7; 32]), amount: 5000 };
-    (world.wallets[0].padding, world.wallets[0].padder) = (vec![invented], 1);
-    world.invoice("rent", 4000);
-    assert!(is_pending(&world.send(0, "rent", MAIN).unwrap()));
-    world.wait(120).unwrap();
-    let has_failed = has_ended(Unpaid::TooLittle)(&world.look(0, "rent").unwrap());
-    assert!(has_failed, "known issue: a liar that takes no transfers keeps an order waiting");
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        let (invented, wallet) =
+            (Coin { id: EntryId([7; 32]), amount: 5000 }, &mut world.wallets[0]);
+        (wallet.padding, wallet.padder, wallet.is_second_deaf) = (vec![invented], 1, true);
+        world.invoice("rent", 4000);
+        world.await_final(0..1, vec!["rent".into()])?;
+        world.look(0, "rent")
+    };
+    assert_needs("wallet-waits-for-any-teller", Promise::W3, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn an_order_fails_although_a_member_shows_its_gone_offer() {
+    let liars = [(0, "wallet-asks-a-liar-again"), (1, "wallet-waits-for-any-teller")];
+    for (liar, rule) in liars {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.serve(0)?;
+            let offer = Offer { taker: world.address(MAIN), price: None, until: None };
+            let (entry, maker) = (EntryId([7; 32]), outsider("payee"));
+            let gone = Offered { entry, maker, asset: Asset::COIN, amount: 5, offer };
+            let wallet = &mut world.wallets[0];
+            (wallet.false_offers, wallet.padder, wallet.is_second_deaf) = (vec![gone], liar, true);
+            world.invoice("capture", 5);
+            let order = Order::ending(gone, Kind::Capture, None, "capture".into()).unwrap();
+            world.invoices.all.get_mut("capture").unwrap().orders = vec![order];
+            world.await_final(0..1, vec!["capture".into()])?;
+            world.look(0, "capture")
+        };
+        assert_needs(rule, Promise::W3, story, has_ended(Unpaid::OfferGone));
+    }
 }

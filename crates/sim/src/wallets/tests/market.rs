@@ -6,14 +6,13 @@ use std::collections::BTreeMap;
 use headwater_book::*;
 use headwater_format::{
     Address, Answer, Asset, Entry, Link, Offer, Offered, Price, Rejection, Transfer, TransferId,
-    Unproven,
 };
 use headwater_mutants::with_mutant;
 
 use crate::dice::Dice;
 use crate::wallets::disk::SharedDisk;
 use crate::wallets::head::{Head, LANES, witnessed};
-use crate::wallets::members::{links, spends};
+use crate::wallets::scene::{Known, Scene, View, at_once};
 use crate::wallets::world::{account, outsider};
 
 const ASSETS: [Asset; 2] = [Asset::COIN, Asset(1)];
@@ -153,30 +152,13 @@ impl Market {
     }
 
     fn answer(&mut self, question: Question, lies: bool) -> Event {
-        let (head, saved) = (&self.head, self.head.saved());
-        match question {
-            Question::Record(account) => Event::Record(account, head.proven(account, saved)),
-            Question::Links { book, after, .. } => {
-                Event::Links(links(head, book.account, after, saved, 0, 50))
-            }
-            Question::Spends { of, first, .. } => {
-                Event::Spends(spends(head, of.account, first, saved, 500))
-            }
-            Question::Entries { pocket, .. } => {
-                let coins = head.entries(pocket).into_iter().collect();
-                Event::Entries(pocket, Unproven::new(Listing { coins, ..Listing::default() }))
-            }
-            Question::Offers { ticket, offers, .. } if lies => {
-                Event::Offers { ticket, open: Unproven::new(offers) }
-            }
-            Question::Offers { ticket, offers, .. } => Event::Offers {
-                ticket,
-                open: Unproven::new(offers.iter().filter_map(|it| head.offer(it.entry)).collect()),
-            },
-            Question::Clock => Event::Clock { time_ms: head.time_ms(saved) },
-            Question::Payouts { .. } => Event::Payouts(None),
-            Question::PaidOut(_) => Event::PaidOut(Vec::new()),
+        let mut view = View::honest(&self.head, true);
+        if let (Question::Offers { offers, .. }, true) = (&question, lies) {
+            (view.false_offers, view.is_own) = (offers.clone(), false);
         }
+        let (views, known) = ([view, View::honest(&self.head, false)], Known::default());
+        let scene = &Scene::new(&self.head, &mut self.dice, &known, views);
+        at_once(headwater_inquiry::answer(&scene, &question)).unwrap()
     }
 
     fn tick(&mut self, is_rough: bool) {

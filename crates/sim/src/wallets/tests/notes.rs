@@ -201,3 +201,49 @@ fn a_command_can_disown_a_services_memo_that_a_thief_wrote_after_the_sweep() -> 
     assert!(is_saved(&run(&mut world)?));
     Ok(())
 }
+
+#[test]
+fn a_thiefs_note_does_not_lengthen_the_feed_of_an_address_that_was_swept_away() {
+    for loses_history in [false, true] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, false)?;
+            let former = world.move_side_to(2)?;
+            let swept = world.head.saved();
+            world.head.gone_through = if loses_history { swept } else { 0 };
+            world.upgrade()?;
+            world.name_heir(world.address(MAIN), former, None)?;
+            world.fund_now(former, 5000)?;
+            world.serve(0)?;
+            let heir = world.address(SIDE);
+            let is_right = world.engine(0).formers(heir)
+                == Some(vec![(former, (!loses_history).then_some(swept))]);
+            require!(W2, is_right, "the feed has what a thief paid to a former address");
+            world.invoice("rent", 5);
+            world.pay(0, "rent", MAIN)
+        };
+        assert_needs("wallet-believes-a-former-was-in-use", Promise::W2, story, is_saved);
+    }
+}
+
+#[test]
+fn an_address_that_only_a_journal_of_0_6_0_calls_former_is_named_and_in_no_feed() {
+    let story = |seed| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        world.pay_as_before("rent", SIDE)?;
+        let (sender, heir) = (world.move_account(&mut past, SIDE)?, world.address(SIDE));
+        world.wallets[0].disk = world.old_journal(&past, 6, false);
+        world.signers[SIDE].formers.clear();
+        world.upgrade()?;
+        for wallet in 0..2 {
+            world.serve(wallet)?;
+            require!(W2, world.engine(wallet).formers_of(heir).is_empty(), "nobody has listed it");
+            assert_eq!(world.engine(wallet).unlisted_formers(heir), [sender]);
+            assert!(is_saved(&world.pay(wallet, "rent", SIDE)?));
+        }
+        world.signers[SIDE].formers.push(sender);
+        world.serve(0)?;
+        assert_eq!(world.engine(0).formers_of(heir), [sender].into());
+        world.pay(0, "rent", SIDE)
+    };
+    assert_needs("wallet-lists-an-old-journals-formers", Promise::W2, story, is_saved);
+}

@@ -29,8 +29,7 @@ fn rival(seed: u64) -> Verdict<Head> {
     assert!(world.run_now(&witnessed(Body::new(vec![id], vec![loot]), [owner()]))?);
     world.head.pay_out();
     (0..20).try_for_each(|_| world.run_round(&[]).map(drop))?;
-    // So it answers no question about the trunk.
-    world.head.headers[..10].fill(Default::default());
+    world.head.is_rival = true;
     Ok(world.head)
 }
 
@@ -38,10 +37,12 @@ fn rival(seed: u64) -> Verdict<Head> {
 fn a_withdrawal_is_not_final_because_a_rival_chains_is_paid_under_its_number() {
     let story = |seed| {
         let (mut world, mut rival) = (trunk(seed)?, rival(seed)?);
-        world.wallets[0].has_heard_lies = true;
+        (world.wallets[0].has_heard_lies, world.is_ledger_down) = (true, true);
         let mut show_rival = |world: &mut World| {
             std::mem::swap(&mut world.head, &mut rival);
-            world.wait(3).map(|()| std::mem::swap(&mut world.head, &mut rival))
+            world.wait(3)?;
+            std::mem::swap(&mut world.head, &mut rival);
+            world.serve(0)
         };
         show_rival(&mut world)?;
         assert!(is_saved(&world.withdraw(0, "second")?));
@@ -69,7 +70,7 @@ fn after_a_feigned_gap(mut rival: Head) -> World {
     let mut world = trunk(1).unwrap();
     world.wallets[0].has_heard_lies = true;
     assert!(is_saved(&world.withdraw(0, "second").unwrap()));
-    rival.gone_through = rival.saved();
+    (rival.gone_through, rival.is_rival) = (rival.saved(), true);
     (world.head, world.is_ledger_down) = (rival, true);
     world.wait(3).unwrap();
     assert!(world.engine(0).summary().gone_until_ms.is_some());

@@ -133,6 +133,7 @@ fn a_standby_that_returns_after_history_has_gone_reads_on() -> Verdict {
     world.serve(1)?;
     for id in ["water", "rent"] {
         world.lose_history();
+        world.wait(1)?;
         world.invoice(id, 5);
         assert!(is_saved(&world.pay(1, id, MAIN)?));
     }

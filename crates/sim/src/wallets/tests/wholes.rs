@@ -84,5 +84,50 @@ fn a_batch_that_another_wallet_is_paying_is_not_called_uncovered() {
         require!(W2, world.paths.count("wallet: a whole batch is not covered") == 0, "it is paid");
         world.look(1, &ids[49])
     };
-    assert_needs("wallet-refuses-by-an-old-read", Promise::W2, story, is_saved);
+    assert_needs("wallet-refuses-with-no-read", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_batch_is_not_taken_on_money_that_a_member_invents() {
+    for rest in [None, Some(Rest::Open)] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.serve(0)?;
+            world.wallets[0].padding =
+                vec![Coin { id: headwater_format::EntryId([7; 32]), amount: 9000 }];
+            [40, 5000]
+                .into_iter()
+                .zip(WAGES)
+                .for_each(|(amount, id)| _ = world.invoice(id, amount));
+            world.fund_now(world.address(MAIN), 40)?;
+            let batch = [MAIN, SIDE].map(|at| world.order_for(0, WAGES[at], at));
+            world.hand_over(0, batch.into(), rest)?;
+            last_wage(&mut world, 0)
+        };
+        let is_right = |reply: &Reply| match rest {
+            None => *reply == Err(Refusal::NotFound),
+            Some(_) => has_ended(Unpaid::TooLittle)(reply),
+        };
+        assert_needs("wallet-promises-listed-money", Promise::W2, story, is_right);
+    }
+}
+
+#[test]
+fn the_rest_of_a_batch_that_a_dead_wallet_has_begun_fails_and_is_not_refused() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        WAGES.into_iter().for_each(|id| _ = world.invoice(id, 500));
+        world.invoices.all.get_mut(WAGES[1]).unwrap().created_at_ms = Some(world.wall_ms() + 3000);
+        let batch = Vec::from(WAGES.map(|id| world.order_for(0, id, MAIN)));
+        world.request_whole(0, batch.clone())?;
+        world.wait(1)?;
+        world.wallets[0].engine = None;
+        world.invoice("rent", 450);
+        assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+        world.request_whole(1, batch)?;
+        world.wait(3)?;
+        world.look(1, WAGES[1])
+    };
+    assert_needs("wallet-refuses-a-begun-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
 }

@@ -1,0 +1,193 @@
+//! All that one address did, from every round or from those that a member names.
+//! See `journal/decisions/reading-every-round.md`.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use headwater_format::Address;
+use headwater_mutants::mutant;
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
+
+use crate::proofs::{NEAR_ROUNDS, stretches};
+use crate::{Lie, Member, Round};
+
+/// A page ends with the round that gives it this many, so that a reader who is behind walks little twice.
+const PAGE_MOVEMENTS: usize = 2000;
+/// The same for a reader with a low limit. Not every movement is one of its items.
+const SHORT_PAGE_MOVEMENTS: usize = 256;
+/// So many in the rounds at hand make a page for a reader that [`Depth::follows`].
+const EARLY_MOVEMENTS: usize = 64;
+/// While a party is busy, so many rounds are read without asking which of them concern it.
+const UNNAMED_ROUNDS: u64 = 64;
+
+/// A member could leave rounds out of those that it names. This says where that does no harm.
+#[derive(Clone, Copy)]
+pub struct Depth {
+    /// Through this snapshot the address had no key, so there is nothing to hide.
+    pub since: u64,
+    /// The reader would notice.
+    pub can_check: bool,
+    /// The reader waits for news, so it would rather have some now than hear that they are all.
+    pub follows: bool,
+    /// The most items that the reader takes. The rest of a page is made again for its next.
+    pub limit: Option<usize>,
+}
+
+/// All that an address did in some rounds.
+pub struct Feed {
+    pub movements: Vec<Movement>,
+    pub through: u64,
+    /// The member's newest snapshot, if the page is the last.
+    pub end: Option<u64>,
+    /// See [`headwater_book::Spends::is_far_behind`].
+    pub is_far_behind: bool,
+}
+
+pub async fn feed(
+    member: &impl Member,
+    (party, lens): (Party, Lens),
+    from: Cursor,
+    depth: Depth,
+) -> Result<Feed> {
+    let (start, is_own) = (from.snapshot.max(1), member.is_own() && !member.reads_all());
+    let proven = member.proven_saved();
+    let mut feed = if is_own
+        || (depth.can_check && !member.reads_all())
+        || mutant("wallet-reads-only-named-rounds")
+    {
+        named_rounds(member, (party, lens), start..=u64::MAX, depth).await?
+    } else if start <= depth.since && depth.since <= member.newest_header().await?.number {
+        // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
+        named_rounds(member, (party, lens), start..=depth.since, depth).await?
+    } else {
+        every_round(member, party, start).await?
+    };
+    feed.movements.retain_mut(|it| it.cursor >= from && lens.show(it));
+    keep_saved(member, address_of(party), &mut feed, start).await?;
+    feed.end = feed.end.filter(|end| Some(*end) >= member.settled());
+    ensure!(
+        feed.end.is_none_or(|end| end >= proven),
+        "it calls an old snapshot the newest, as snapshot {proven} is saved"
+    );
+    Ok(feed)
+}
+
+/// Ends the page before the first round that is not proven saved.
+async fn keep_saved(
+    member: &impl Member,
+    address: Address,
+    feed: &mut Feed,
+    start: u64,
+) -> Result<()> {
+    // A transfer has its receipt in a stall too, and a deposit has none.
+    let is_transfer = |it: &&Movement| !matches!(it.kind, MovementKind::Deposit { .. });
+    if let Some(last) = feed.movements.iter().rfind(is_transfer) {
+        member.require_saved(last.cursor.snapshot, last.id).await?;
+    }
+    let is_stalled = feed.end.is_none();
+    if feed.through >= start
+        && let Err(error) = member.require_saved_through(feed.through, address, is_stalled).await
+        && (error.is::<Lie>() || (!is_stalled && member.proven_saved() < start))
+    {
+        return Err(error);
+    }
+    let last = member.proven_saved().max(start - 1);
+    if feed.through > last {
+        feed.movements.retain(|it| it.cursor.snapshot <= last);
+        (feed.through, feed.end) = (last, None);
+    }
+    Ok(())
+}
+
+async fn every_round(member: &impl Member, party: Party, start: u64) -> Result<Feed> {
+    let (end, is_all) = member.end().await?;
+    let (is_late, mut found, mut next) = (member.page_timer(), Vec::new(), start);
+    while next <= end && !is_late() && found.len() < PAGE_MOVEMENTS {
+        match member.scan(party, next..=end).await {
+            Ok((more, last)) => (_, next) = (found.extend(more), last + 1),
+            // The next page gets that error, and what is read so far is not lost with it.
+            Err(error) if next > start && !error.is::<Lie>() => break,
+            Err(error) => return Err(error),
+        }
+    }
+    let is_far = |end: u64| !member.reads_all() && member.is_long_read(end.saturating_sub(next));
+    let is_far_behind = is_far(end) && is_far(member.newest_header().await?.number);
+    let (through, end) = (next - 1, (is_all && next > end).then_some(end));
+    Ok(Feed { movements: found, through, end, is_far_behind })
+}
+
+/// Reads the rounds at hand, and more if the party is in the last few. It is then likely to be in
+/// most, and a member's list of its movements would cost more than the rounds do.
+async fn while_busy(
+    member: &impl Member,
+    (party, lens): (Party, Lens),
+    wanted: RangeInclusive<u64>,
+    (enough, most): (usize, usize),
+) -> Result<Feed> {
+    let (through, last) = (wanted.start() - 1, *wanted.end());
+    let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
+    let add = |feed: &mut Feed, rounds: Vec<Arc<Round>>| {
+        rounds.iter().all(|round| {
+            feed.movements.extend(round.movements(lens, party));
+            feed.through += 1;
+            feed.movements.len() < most
+        })
+    };
+    let is_busy = |through: u64| {
+        let near = (through.saturating_sub(NEAR_ROUNDS)..=through).rev();
+        let mut rounds = near.flat_map(|it| member.rounds_at_hand(it..=it));
+        rounds.any(|it| it.movements(lens, party).next().is_some())
+    };
+    while let rounds = member.rounds_at_hand(feed.through + 1..=last)
+        && !rounds.is_empty()
+        && add(&mut feed, rounds)
+    {}
+    if feed.movements.len() < enough && is_busy(feed.through) {
+        let (end, is_all) = member.end().await?;
+        let most = end.min(last).min(feed.through + UNNAMED_ROUNDS);
+        while feed.through < most
+            && let rounds = member.rounds(feed.through + 1..=most).await?
+            && add(&mut feed, rounds)
+        {}
+        feed.end = (is_all && feed.through >= end).then_some(feed.through);
+    }
+    Ok(feed)
+}
+
+async fn named_rounds(
+    member: &impl Member,
+    (party, lens): (Party, Lens),
+    wanted: RangeInclusive<u64>,
+    depth: Depth,
+) -> Result<Feed> {
+    let most = depth.limit.map_or(PAGE_MOVEMENTS, |limit| SHORT_PAGE_MOVEMENTS.max(2 * limit));
+    let enough = if depth.follows { EARLY_MOVEMENTS } else { most };
+    let last = *wanted.end();
+    let first = while_busy(member, (party, lens), wanted, (enough, most)).await?;
+    if first.end.is_some() || first.movements.len() >= enough {
+        return Ok(first);
+    }
+    let (mut found, next) = (first.movements, first.through + 1);
+    let page = member.named_rounds(party, lens, next).await?;
+    // Rounds are read whole, so the next page begins after the last that this one names.
+    let (named, said) = (BTreeSet::from_iter(page.snapshots), page.read_through);
+    let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
+    let named = named.into_iter().filter(|it| (next..=last).contains(it));
+    let pick = move |it: &Round| it.movements(lens, party).collect();
+    let (more, cut_at) = member.sift(stretches(named.collect()), pick).await?;
+    found.extend(more);
+    let whole = said.min(last).max(next - 1);
+    let through = cut_at.unwrap_or(whole);
+    let end = (page.is_last && said == through).then_some(said);
+    Ok(Feed { movements: found, through, end, is_far_behind: false })
+}
+
+/// A wallet reads only addresses and accounts.
+pub fn address_of(party: Party) -> Address {
+    match party {
+        Party::Address(address) | Party::Account(address) => address,
+        Party::Owner(_) | Party::Everyone => unreachable!("a wallet has no such feed"),
+    }
+}

@@ -1,0 +1,164 @@
+//! What members say that an address has. Many sub-accounts share one request.
+
+use anyhow::{Result, ensure};
+use headwater_book::{Coin, Event, Listing, Pocket, Question, Teller, Wanted};
+use headwater_format::{Address, Unproven};
+use headwater_mutants::mutant;
+
+use crate::asking::teller;
+use crate::{Members, Sayings, lie, opinions};
+
+/// Bounds the memory that a listing with no end can take.
+const MAX_LISTED: usize = 20_000_000;
+/// No listing ends early with fewer pages, so that the engine finds some entries to merge.
+const LEAST_PAGES: usize = 3;
+
+/// One member's listing.
+pub struct Said {
+    teller: Teller,
+    entries: Vec<Coin>,
+    worth: u64,
+    /// See [`Listing::unlisted`].
+    unlisted: u64,
+}
+
+/// Sub-accounts of one account.
+pub struct Group {
+    /// Of the account.
+    pub pocket: Pocket,
+    pub is_decisive: bool,
+    /// Each with what is enough for it.
+    pub subs: Vec<(u32, u128)>,
+}
+
+impl Group {
+    /// None unless the question can share a request.
+    pub fn of(question: &Question) -> Option<Self> {
+        let Question::Entries { pocket, wanted } = question else { return None };
+        (pocket.address.is_sub_account() && wanted.passed_over.is_empty()).then(|| Self {
+            pocket: Pocket { address: pocket.address.account(), ..*pocket },
+            is_decisive: wanted.is_decisive,
+            subs: vec![(pocket.address.number, wanted.enough)],
+        })
+    }
+
+    /// Also returns the questions that must be asked one by one, as of those that have many entries.
+    pub async fn ask<All: Members>(&self, members: &All) -> Result<(Vec<Event>, Vec<Question>)> {
+        let Self { pocket: account, is_decisive, ref subs } = *self;
+        let numbers = &Vec::from_iter(subs.iter().map(|it| it.0));
+        let question = |member: All::Member| async move {
+            let lists = member.sub_entries(account, numbers).await?;
+            ensure!(lists.len() == subs.len(), "it lists other sub-accounts");
+            let teller = teller(members, &member);
+            let said = |entries: Vec<_>| {
+                Ok(Said {
+                    teller,
+                    worth: add_up(0, account.address, &entries)?,
+                    entries,
+                    unlisted: 0,
+                })
+            };
+            lists.into_iter().map(|it| it.map(said).transpose()).collect::<Result<Vec<_>>>()
+        };
+        let lacks_any = |lists: &Vec<Option<Said>>| {
+            let mut all = lists.iter().zip(subs);
+            is_decisive
+                && all.any(|(said, sub)| said.as_ref().is_some_and(|it| it.lacks(sub.1)))
+                && !mutant("wallet-asks-one-member-for-sub-accounts")
+        };
+        let mut opinions = opinions(members, question, lacks_any).await?;
+        let (mut events, mut left) = (Vec::new(), Vec::new());
+        for (at, &(sub, enough)) in subs.iter().enumerate() {
+            let pocket = Pocket { address: account.address.sub_account(sub), ..account };
+            let wanted = Wanted { enough, is_decisive, passed_over: Vec::new() };
+            match opinions.iter_mut().map(|it| it[at].take()).collect::<Option<Vec<_>>>() {
+                Some(all) => events.push(best(all, &wanted).event(pocket)),
+                None => left.push(Question::Entries { pocket, wanted }),
+            }
+        }
+        Ok((events, left))
+    }
+}
+
+pub async fn one<All: Members>(members: &All, pocket: Pocket, wanted: &Wanted) -> Result<Said> {
+    let needs_others = |first: &Said| {
+        let is_short = first.lacks(wanted.enough) && !mutant("wallet-asks-one-member-for-money");
+        wanted.passed_over.contains(&first.teller.member) || (wanted.is_decisive && is_short)
+    };
+    let question = |member| entries(members, member, pocket, wanted.enough);
+    Ok(best(opinions(members, question, needs_others).await?, wanted))
+}
+
+/// The richest. Of those that are worth enough, it is the last, which the member in use gave.
+fn best(all: Vec<Said>, wanted: &Wanted) -> Said {
+    let rank = |it: &Said| {
+        (!wanted.passed_over.contains(&it.teller.member), wanted.enough.min(it.worth.into()))
+    };
+    all.into_iter().max_by_key(rank).expect("one member has answered")
+}
+
+impl Said {
+    fn lacks(&self, enough: u128) -> bool {
+        u128::from(self.worth) < enough
+    }
+
+    /// It sorts the entries, of which there may be millions.
+    pub fn event(self, pocket: Pocket) -> Event {
+        let Self { teller, entries, unlisted, .. } = self;
+        let listing = Listing { coins: entries.into_iter().collect(), unlisted, teller };
+        Event::Entries(pocket, Unproven::new(listing))
+    }
+}
+
+/// Entries are listed oldest first. They can come in faster than that, so a listing is also whole
+/// once it is worth the balance that the address had at its start.
+async fn entries<All: Members>(
+    members: &All,
+    member: All::Member,
+    pocket: Pocket,
+    enough: u128,
+) -> Result<Said> {
+    let (mut entries, mut worth, mut pages) = (Vec::new(), 0, 0);
+    let (mut after, mut balance) = (None, None);
+    let unlisted = loop {
+        let (page, next) = member.entries(pocket, after).await?;
+        (worth, pages, after) = (add_up(worth, pocket.address, &page)?, pages + 1, next);
+        entries.extend(page);
+        ensure!(
+            entries.len() <= MAX_LISTED,
+            "it lists over {MAX_LISTED} entries of {}",
+            pocket.address
+        );
+        match balance {
+            _ if after.is_none() => break 0,
+            Some(all) if worth >= all => break 0,
+            Some(all) if pages >= LEAST_PAGES && u128::from(worth) >= enough => break all - worth,
+            Some(_) => {}
+            None => {
+                balance = Some(member.balance(pocket).await?);
+                // It begins again, as the first page's entries may have been spent before that balance.
+                (entries, worth, pages, after) = (Vec::new(), 0, 0, None);
+            }
+        }
+    };
+    Ok(Said { teller: teller(members, &member), entries, worth, unlisted })
+}
+
+/// The main ledger holds less than would overflow.
+fn add_up(total: u64, address: Address, more: &[Coin]) -> Result<u64> {
+    let sum = more.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
+    Ok(sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?)
+}
+
+#[test]
+fn a_richer_member_counts_only_if_money_lacks_and_it_is_not_passed_over() {
+    let chosen = |enough, passed_over: &[usize]| {
+        let said = |(member, worth)| {
+            let teller = Teller { member, ..Teller::default() };
+            Said { teller, entries: Vec::new(), worth, unlisted: 0 }
+        };
+        let wanted = Wanted { enough, is_decisive: true, passed_over: passed_over.into() };
+        best([(1, 900), (0, 5)].map(said).into(), &wanted).teller.member
+    };
+    assert_eq!([chosen(5, &[]), chosen(6, &[]), chosen(6, &[1]), chosen(6, &[0, 1])], [0, 1, 0, 1]);
+}
