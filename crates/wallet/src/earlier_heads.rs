@@ -16,6 +16,8 @@ pub struct EarlierHeads {
     pub(crate) settled_ms: u64,
     /// Addresses that were former before this head. Whoever uses one here is a thief.
     pub(crate) formers: Vec<Address>,
+    /// The accounts that the file had then. They are older than this head.
+    pub(crate) accounts: Vec<Address>,
     pub due: Vec<Due>,
 }
 

@@ -233,3 +233,13 @@ async fn a_plain_cursor_stays_good_if_an_older_partner_may_have_given_it() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_customer_cannot_pass_a_batch_off_as_a_partners_rest() {
+    let firm = Firm::start(FUNDS).await;
+    let (token, prefix) = customer(&firm).await;
+    let order = json!({ "id": prefix + "a", "to": firm.payee, "amount": "1" });
+    let batch = json!({ "whole": true, "rest": "open", "payments": [order] });
+    let reply = ask(&firm, &token, Method::POST, "/v1/batches", &batch).await;
+    assert_eq!(reply["error"]["code"], "bad_request", "{reply}");
+}

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::feeds::{listed, names};
 use super::firm::{FUNDS, Firm, dead_url, init};
+use super::liar::{Liar, Lie};
 use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use crate::support::*;
 
@@ -83,8 +84,8 @@ async fn a_move_that_stopped_once_it_had_made_its_journal_is_taken_up_by_the_nex
     assert!(theft.contains("key"), "{theft}");
 }
 
-#[tokio::test]
-async fn an_address_that_was_former_before_the_move_has_no_feed_after_it() {
+/// In the next head, a thief has run a wallet at the firm's former address, and has then paid in there.
+async fn firm_with_a_stolen_former_address() -> Firm {
     let mut firm = firm_with_heads(2).await;
     let (old, new) = (firm.account, Address::owner_only(new_key(&firm, "new.key").public()));
     let hand_on = format!("rekey {old} --book {new} --key {}", firm.owner_key());
@@ -100,6 +101,26 @@ async fn an_address_that_was_former_before_the_move_has_no_feed_after_it() {
     firm.status_when(|it| it["role"] == "paying").await;
     firm.close(0).await;
     firm.stop_at_the_end().await;
+    firm
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a bare journal gives an old former address a feed")]
+async fn an_old_former_address_has_no_feed_in_a_journal_made_without_the_old_one() {
+    let firm = firm_with_a_stolen_former_address().await;
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let lost = firm.serve("next", &firm.config_in(1), after).await;
+    lost.status_when(|it| it["role"] == "paying").await;
+    lost.process.stop().await.unwrap();
+    let wallet = firm.serve("bare", &firm.config_in(1), |home| _ = run(home, "wallet init")).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    let items = listed(&wallet, &mut "0".into()).await;
+    assert!(items.is_empty(), "known issue: a bare journal gives an old former address a feed");
+}
+
+#[tokio::test]
+async fn an_address_that_was_former_before_the_move_has_no_feed_after_it() {
+    let firm = firm_with_a_stolen_former_address().await;
     for name in ["next", "standby"] {
         let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
         let wallet = firm.serve(name, &firm.config_in(1), after).await;
@@ -155,4 +176,20 @@ async fn a_cache_that_is_lost_before_the_adoption_pays_no_old_id_again() {
         assert!(answer["error"]["code"] == "pruned" || answer["status"] == "stopped", "{answer}");
     }
     assert_eq!(send_dated(&wallet, "new", Some(Time::now())).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_since_of_the_old_head_lets_no_member_hide_income_in_the_next() {
+    let (firm, mut config, _) = firm_of_two_heads().await;
+    let since = firm.net.pay(NEXT, Output::new(1, firm.payee)).await.unwrap();
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    config["accounts"]["desk"]["since"] = json!(since);
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &config, after).await;
+    let liar = Liar::before(firm.net.client(NEXT).unwrap()).await;
+    liar.tell(Lie::Hides(0..since));
+    config["members"][0]["url"] = json!(liar.url);
+    wallet.restart_with(&config).await;
+    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
 }

@@ -85,12 +85,16 @@ pub struct Liar {
 impl Liar {
     /// For member 0, and with its tokens.
     pub async fn start(net: &Net) -> Self {
+        Self::before(net.client(member(0)).unwrap()).await
+    }
+
+    pub async fn before(member: Client) -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
         let liar = Self {
             url,
-            member: net.client(member(0)).unwrap(),
+            member,
             http,
             lie: Arc::default(),
             manifest: Arc::default(),

@@ -36,6 +36,7 @@ impl Setup {
         let mut new = EarlierHeads {
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
+            accounts: self.addresses().into_values().collect(),
             due: legacy.due.clone(),
         };
         for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {

@@ -170,6 +170,9 @@ async fn batch(
     if rest.is_some() && !whole {
         return Err(Problem::new(ErrorCode::BadRequest, "only a `whole` batch has a `rest`"));
     }
+    if rest.is_some() && grant.accounts().is_some() {
+        return Err(Problem::new(ErrorCode::BadRequest, "`rest` is only for the wallet's partner"));
+    }
     let is_admitted = service.admit(&grant, &requests, whole).await?;
     if whole {
         if is_admitted.contains(&false) {
