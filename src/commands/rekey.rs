@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within};
 use super::prepared::Prepared;
-use super::revocation::{self, Authority, Half, Revoking};
+use super::revocation::{self, Half, Revoking};
 use crate::output::Output;
 
 /// A nonce is a height from this one to twice it. No ledger gets there, and any JSON reader keeps it exact.
@@ -105,8 +105,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let Some(((manifest, change, record), key)) = in_head.zip(owner) else {
             return Ok(());
         };
-        let authority = Authority::Owner { key: &key, most_fee: manifest.terms.dispute_fee };
-        let revoking = Revoking { account: change.account, ledger: manifest.ledger, authority };
+        let revoking =
+            Revoking::by_owner(&key, change.account, manifest.ledger, manifest.terms.dispute_fee);
         let rest = args.only.is_none().then_some((revoking, &args.ledger, args.patience()));
         finish(change, record, rest, out).await
     })
@@ -124,8 +124,9 @@ async fn revoke(args: Args, out: Output) -> Result<()> {
         return prepared.revoking_on(ledger).hand_over(file, out);
     }
     let key = args.owner()?.context("this needs the owner's --key")?;
-    let authority = Authority::Owner { key: &key, most_fee: terms.dispute_fee };
-    Revoking { account, ledger, authority }.run(&args.ledger, args.patience(), out).await
+    Revoking::by_owner(&key, account, ledger, terms.dispute_fee)
+        .run(&args.ledger, args.patience(), out)
+        .await
 }
 
 /// The head's half, with the record that it has made. None if it has only written a file.

@@ -33,21 +33,14 @@ pub fn is_due(Rekey { account, key, .. }: Rekey) -> bool {
     has_own_key(account) && key != account.account
 }
 
-pub enum Authority<'a> {
-    /// It bids up to `most_fee` if the ledger is crowded.
-    Owner {
-        key: &'a SecretKey,
-        most_fee: u64,
-    },
-    Signed(&'a Transfer),
-    /// The revocation must have been made another way.
-    Missing,
-}
-
 pub struct Revoking<'a> {
     pub account: Address,
     pub ledger: LedgerId,
-    pub authority: Authority<'a>,
+    /// The bare revocation. With none, it must have been made another way.
+    pub signed: Option<Transfer>,
+    /// If the ledger has no room for free, this key's plain address bids up to `most_fee`.
+    pub payer: Option<&'a SecretKey>,
+    pub most_fee: u64,
 }
 
 enum Step {
@@ -56,7 +49,12 @@ enum Step {
     Impossible(&'static str),
 }
 
-impl Revoking<'_> {
+impl<'a> Revoking<'a> {
+    pub fn by_owner(key: &'a SecretKey, account: Address, ledger: LedgerId, most_fee: u64) -> Self {
+        let signed = Some(Rekey::revocation(ledger, account).sign([key]));
+        Self { account, ledger, signed, payer: Some(key), most_fee }
+    }
+
     /// For a command that does nothing else.
     pub async fn run(
         &self,
@@ -133,45 +131,35 @@ impl Revoking<'_> {
             }
             Err(error) => return Err(error.into()),
         }
-        let free = Rekey::revocation(self.ledger, self.account);
-        match self.authority {
-            Authority::Missing => return Ok(Step::Impossible("the file has no revocation")),
-            Authority::Signed(transfer) => offer(client, transfer).await?,
-            Authority::Owner { key, most_fee } => {
-                let offered = offer(client, &free.clone().sign([key])).await;
-                match is_late {
-                    true => {
-                        offer(client, &self.paid(free, (client, info), most_fee).await?.sign([key]))
-                            .await?
-                    }
-                    false => offered?,
-                }
-            }
+        let Some(free) = &self.signed else {
+            return Ok(Step::Impossible("the file has no revocation"));
+        };
+        let offered = offer(client, free).await;
+        match is_late {
+            true => offer(client, &self.paid(free, client, info).await?).await?,
+            false => offered?,
         }
         Ok(Step::Waits("the revocation waits for room on the main ledger"))
     }
 
-    /// With the fee that the last block needed, from the owner or else from the account,
-    /// whose entries a thief may be bidding with.
-    async fn paid(
-        &self,
-        mut free: Body,
-        (client, info): (&LedgerClient, &Info),
-        most_fee: u64,
-    ) -> Result<Body> {
+    /// With the fee that the last block needed. The account's own entries will not do, as a thief
+    /// could outbid it for them.
+    async fn paid(&self, free: &Transfer, client: &LedgerClient, info: &Info) -> Result<Transfer> {
+        let no_room = "the main ledger has no room for free";
+        let key = self.payer.with_context(|| format!("{no_room}: any --fee-key can buy it"))?;
         let crowd = client.blocks(info.height).await?.first().map_or(0, |it| it.crowded_out_fee);
-        let fee = crowd.saturating_add(1).min(most_fee).max(info.config.min_fee);
-        let owner = Address::owner_only(self.account.owner);
-        for payer in [owner, self.account] {
-            let entries = client.all_entries(&payer, Asset::COIN).await?;
-            let coins = entries.iter().map(|it| Unspent { id: it.id, amount: it.entry.amount });
-            if let Some(coins) = select_coins(coins.collect(), fee.into()) {
-                let paying = body_with_change(&coins, Vec::new(), fee.into(), payer)?;
-                free.inputs.extend(paying.inputs);
-                return Ok(Body { fee, outputs: paying.outputs, ..free });
-            }
-        }
-        bail!("the main ledger has no room for free, and {owner} lacks the {fee} that would buy it")
+        let fee = crowd.saturating_add(1).min(self.most_fee).max(info.config.min_fee);
+        let payer = Address::owner_only(key.public());
+        let entries = client.all_entries(&payer, Asset::COIN).await?;
+        let coins = entries.iter().map(|it| Unspent { id: it.id, amount: it.entry.amount });
+        let coins = select_coins(coins.collect(), fee.into())
+            .with_context(|| format!("{no_room}, and {payer} lacks the {fee} that would buy it"))?;
+        let mut body = body_with_change(&coins, Vec::new(), fee.into(), payer)?;
+        body.inputs.splice(..0, free.body.inputs.iter().copied());
+        body.outputs.iter_mut().for_each(|change| change.reference.clear());
+        let mut paid = Body { fee, operation: free.body.operation.clone(), ..body }.sign([key]);
+        paid.witnesses.splice(..0, free.witnesses.iter().cloned());
+        Ok(paid)
     }
 }
 

@@ -3,13 +3,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use headwater_client::Client;
-use headwater_files::fingerprint;
-use headwater_format::Manifest;
+use headwater_files::{fingerprint, read_key};
+use headwater_format::{Manifest, Terms};
 use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
 use super::prepared::{Prepared, Purpose, Revocation};
-use super::revocation::{Authority, Half, Revoking};
+use super::revocation::{Half, Revoking};
 use super::{deposit, rekey};
 use crate::output::Output;
 
@@ -23,6 +23,9 @@ pub struct Args {
     /// Send only one half of a change of key. The ledger's needs no head.
     #[arg(long, value_name = "WHERE")]
     only: Option<Half>,
+    /// Any secret key with coin on the main ledger. It pays for a revocation that finds no room for free.
+    #[arg(long, value_name = "FILE")]
+    fee_key: Option<PathBuf>,
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -43,11 +46,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         ensure!(first.head_id() == prepared.head, "{name} is for another head, {head}");
         Ok(first)
     };
-    let signed = |Revocation { ledger, transfer }| Revoking {
-        account,
-        ledger,
-        authority: Authority::Signed(transfer),
-    };
+    let payer = args.fee_key.as_deref().map(read_key).transpose()?;
+    let (payer, most_fee) = (payer.as_ref(), Terms::default().dispute_fee);
+    let revoking = |ledger, signed| Revoking { account, ledger, signed, payer, most_fee };
+    let signed = |it: Revocation| revoking(it.ledger, Some(it.transfer.clone()));
     out.start_logging();
     match (prepared.purpose()?, args.only) {
         (Purpose::Revocation(it), None | Some(Half::Ledger))
@@ -67,8 +69,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             });
             super::block_on(async {
                 let (ledger, record) = in_head.await?;
-                let unsigned = Revoking { account, ledger, authority: Authority::Missing };
-                let rest = (revocation.map_or(unsigned, signed), &args.ledger, timeout);
+                let rest =
+                    (revocation.map_or(revoking(ledger, None), signed), &args.ledger, timeout);
                 rekey::finish(rekey, record, args.only.is_none().then_some(rest), out).await
             })
         }

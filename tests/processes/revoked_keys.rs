@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use headwater_devnet::{Process, wait_for};
 use headwater_files::read_key;
-use headwater_format::{Address, Body, Entry, Invalid, Output};
+use headwater_format::{
+    Address, Body, Deposit, Entry, HeadId, Invalid, Operation, Output, SecretKey, hash_of,
+};
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, LedgerError, OfferError, Rollback};
 
 use crate::support::*;
@@ -103,7 +105,9 @@ async fn a_file_that_was_signed_offline_has_both_halves() {
     run(folder, &desk.rekey("--prepare 2.json"));
     assert!(text(&run(folder, "sign 2.json --key funds.key --yes")["signed"]).contains("ledger"));
     assert!(desk.old_key_spends_on_the_ledger().await);
-    run(folder, &format!("send 2.json {node} {ledger}"));
+    desk.net.ledger_admin().unwrap().flood(Flood { fee: 50, blocks: 1_000_000 }).await.unwrap();
+    let sponsor = desk.net.folder(member(1)).join("funds.key");
+    run(folder, &format!("send 2.json {node} {ledger} --fee-key {}", sponsor.display()));
     assert!(!desk.old_key_spends_on_the_ledger().await);
 }
 
@@ -130,4 +134,19 @@ async fn a_revocation_outbids_a_flood_and_outlasts_a_rollback() {
     let ended = || async { anyhow::Context::context(rekey.exit_status(), "it runs") };
     assert!(wait_for(None, ended).await.unwrap().success());
     assert!(!desk.old_key_spends_on_the_ledger().await);
+}
+
+#[tokio::test]
+async fn a_thiefs_deposit_into_another_head_does_not_stand_for_an_id() {
+    let Desk { net, folder, address, node, ledger } = Desk::start().await;
+    let (head, entries) = (net.plan().manifests[0].head_id(), vec![Entry::new(5000, address)]);
+    let tag = SecretKey::from_seed(hash_of("deposit tag", &(head, address, "top-up")).0);
+    let terms = Deposit { head: HeadId([1; 32]), entries, refund: address, deadline: 1_000_000 };
+    let inputs = net.ledger_admin().unwrap().faucet(&[Entry::new(5001, address)]).await.unwrap();
+    let operation = Some(Operation::Deposit(terms).into());
+    let fake = Body { fee: 1, operation, ..Body::new(inputs, Vec::new()) };
+    let stolen = read_key(&folder.join("old.key")).unwrap();
+    net.ledger_client().offer(&fake.sign([&stolen, &tag])).await.unwrap();
+    let deposit = format!("deposit 5000 --id top-up --from {address} --key funds.key --timeout 60");
+    assert_fails(&folder, &format!("{deposit} {node} {ledger}"), "into another head");
 }

@@ -42,6 +42,9 @@ impl Candidate {
     pub fn new(transfer: impl Into<Arc<Transfer>>) -> Result<Self, OfferError> {
         let transfer = transfer.into();
         check_shape(&transfer, Venue::MainLedger)?;
+        // The owner has not signed a revocation's outputs, so none may pass for the mark of a move.
+        let has_reference = transfer.body.outputs.iter().any(|it| !it.reference.is_empty());
+        require(transfer.body.rekey().is_none() || !has_reference, Invalid::BadWitness)?;
         if let Some(operation) = &transfer.body.operation {
             check_operation(operation)?;
             let outputs = transfer.body.outputs.len() + most_payouts(operation);
@@ -67,7 +70,10 @@ impl Candidate {
     }
 
     pub(crate) fn verify_witnesses(&self) -> Result<(), OfferError> {
-        let witnesses: Vec<_> = self.transfer.claims(self.id).collect();
+        let mut witnesses: Vec<_> = self.transfer.claims(self.id).collect();
+        if let Some((bare, _)) = crate::revocations::split(&self.transfer) {
+            witnesses.splice(..1, bare.claims(bare.id()));
+        }
         Ok(require(all_valid(&witnesses), Invalid::BadWitness)?)
     }
 

@@ -252,8 +252,9 @@ fn tag_of(candidate: &Candidate) -> Option<PublicKey> {
     candidate.transfer.witnesses.last().filter(|_| is_deposit).map(|it| it.key)
 }
 
+/// A revocation's key entry is a common effect, and no common input.
 fn inputs(candidate: &Candidate) -> impl Iterator<Item = EntryId> + '_ {
-    candidate.transfer.body.inputs.iter().copied()
+    candidate.transfer.body.money_inputs().iter().copied()
 }
 
 fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + '_ {

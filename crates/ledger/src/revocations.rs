@@ -1,11 +1,15 @@
 //! An owner's word that the key in an account's address spends nothing here any more.
 //!
 //! An owner may have all its money in heads, so a revocation may come with no fee. It then takes
-//! only room that nobody has paid for.
+//! only room that nobody has paid for. Its first witness signs only that bare body, so that any
+//! other key can add a fee while the owner's stays offline.
 
-use headwater_format::{Account, Address, HeadId, Invalid, Rekey, check_spend_in_head};
+use headwater_format::{
+    Account, Address, Body, HeadId, Invalid, Operation, Rekey, Transfer, check_spend_in_head,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::error::require;
 use crate::state::State;
 use crate::{Candidate, Ledger};
 
@@ -27,12 +31,39 @@ impl Ledger {
     }
 }
 
+/// A revocation as its owner signed it, and the transfer that pays its fee.
+pub(crate) fn split(Transfer { body, witnesses }: &Transfer) -> Option<(Transfer, Transfer)> {
+    body.rekey()?;
+    let ((key_entry, money), (owners, payers)) = (body.inputs.split_at(1), witnesses.split_at(1));
+    let bare =
+        Body { operation: body.operation.clone(), ..Body::new(key_entry.into(), Vec::new()) };
+    let fee = Body { inputs: money.into(), operation: None, ..body.clone() };
+    Some((
+        Transfer { body: bare, witnesses: owners.into() },
+        Transfer { body: fee, witnesses: payers.into() },
+    ))
+}
+
 impl State {
     /// The rules of a transfer's inputs and witnesses, for the block at `height`.
     pub fn check_spend(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
         let find = |id: &_| Some(headwater_format::HeadEntry::from(self.entries.get(id)?.entry));
         let (scope, record) = (HeadId::of_ledger(self.ledger), |it: &_| self.account(it, height));
-        check_spend_in_head(&*candidate.transfer, scope, height, find, record)
+        let check = |it: &Transfer| check_spend_in_head(it, scope, height, find, record);
+        if let Some((bare, fee)) = split(&candidate.transfer) {
+            return check(&bare).and_then(|()| check(&fee));
+        }
+        check(&candidate.transfer)?;
+        // A witness that spends nothing would still make a deposit count under the account's ids.
+        if let Some(Operation::Deposit(deposit)) = candidate.operation() {
+            let signers = candidate.transfer.witnesses.iter();
+            let mut accounts = signers.map(|it| Address::new(deposit.refund.owner, Some(it.key)));
+            require(
+                accounts.all(|it| self.account(&it, height).key.is_some()),
+                Invalid::BadWitness,
+            )?;
+        }
+        Ok(())
     }
 
     fn account(&self, address: &Address, height: u64) -> Account {

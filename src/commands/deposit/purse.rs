@@ -135,6 +135,14 @@ impl Purse {
     ) -> Result<Option<Transfer>> {
         for earlier in self.tagged(Self::tag(head, self.address, id).public()).await? {
             if !self.is_dead(&earlier, view).await? {
+                // Whoever has the account's key can put any deposit under a tag.
+                let operation = earlier.body.operation.as_deref();
+                ensure!(
+                    matches!(operation, Some(Operation::Deposit(it)) if it.head == head),
+                    "that id was used for a deposit into another head, {}. No command makes one so: \
+                     the account's key may be stolen. Use a new id",
+                    earlier.id()
+                );
                 check_same_order(&earlier, entry)?;
                 return Ok(Some(earlier));
             }
@@ -422,6 +430,7 @@ impl Purse {
         };
         Ok(match (found.state, own) {
             (DepositState::Absorbed { number }, Some(own)) if found.is_final => {
+                ensure!(found.deposit.head == own.verifier.head(), "it is another head's deposit");
                 once_absorbed(id, number, own, view).await?
             }
             (DepositState::Absorbed { .. }, _) => Step::Waits(DepositStage::Absorbed),

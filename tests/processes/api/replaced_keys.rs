@@ -16,7 +16,7 @@ async fn withdrawals_and_refunds_go_to_the_owner_alone_and_an_id_still_deposits_
     let withdraw = format!("withdraw 90000 --to {desk} {payer}");
     let named = owner.named(super::accounts::manifest(&net).head_id());
     let before = run(&folder, &withdraw);
-    run(&folder, &format!("rekey {desk} --no-key --only head --key funds.key {node}"));
+    run(&folder, &format!("rekey {desk} --no-key --key funds.key {node} {ledger}"));
     for (report, address) in
         [(before, desk), (run(&folder, &format!("{withdraw} --id w --from {named}")), owner)]
     {

@@ -15,7 +15,7 @@ async fn the_owners_plain_address_pays_the_fee_of_a_rescue() {
     {
         run(folder, &format!("ledger faucet {gift} {admin}"));
     }
-    market.pay(&format!("rekey {desk} --no-key --only head")).unwrap();
+    market.pay(&format!("rekey {desk} --no-key")).unwrap();
     for (all, asset) in [("700", "COIN"), ("50.00", "EUR")] {
         market.pay(&format!("deposit {all} --asset {asset} --from {desk}")).unwrap();
         let left =

@@ -2,7 +2,8 @@
 
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
-    Address, Body, Entry, Flaw, Invalid, LedgerId, Operation, Output, Rekey, SecretKey, Transfer,
+    Address, Body, Deposit, Entry, Flaw, Invalid, LedgerId, Operation, Output, Rekey, SecretKey,
+    Transfer,
 };
 use headwater_ledger::testkit::{self, LEDGER_ID};
 use headwater_ledger::{
@@ -27,10 +28,10 @@ impl Desk {
         Rekey::revocation(LEDGER_ID, self.address).sign([&self.owner])
     }
 
+    /// Another key adds the fee to what the owner has signed.
     fn paid_revocation(&self, world: &mut World, fee: u64) -> Transfer {
-        let mut body = Body { fee, ..Rekey::revocation(LEDGER_ID, self.address) };
-        body.inputs.extend(world.ledger.faucet(&[Entry::new(fee, self.address)]).unwrap());
-        body.sign([&self.owner])
+        let coin = world.coin(fee);
+        with_fee(self.revocation(), Body { fee, ..Body::new(vec![coin], Vec::new()) }, &world.payer)
     }
 
     /// Spends money that has just reached the address.
@@ -46,6 +47,13 @@ impl Desk {
             other => other.map(|_| true).unwrap(),
         }
     }
+}
+
+fn with_fee(Transfer { body, witnesses }: Transfer, fee: Body, payer: &SecretKey) -> Transfer {
+    let inputs = [body.inputs, fee.inputs.clone()].concat();
+    let mut paid = Body { inputs, operation: body.operation, ..fee }.sign([payer]);
+    paid.witnesses.splice(..0, witnesses);
+    paid
 }
 
 #[test]
@@ -71,11 +79,11 @@ fn only_the_owner_revokes_and_only_on_the_ledger_that_it_signed_for() {
     let by_the_key = desk.revocation().body.sign([&desk.key]);
     assert_eq!(world.ledger.offer(by_the_key), Err(Invalid::BadWitness.into()));
     let no_key = Rekey { account: desk.address, key: None, book: None };
-    for mut body in
+    for body in
         [Rekey::revocation(LedgerId([99; 32]), desk.address), no_key.into_body(world.head.id, 0)]
     {
-        body.inputs.push(world.coin(1));
-        let elsewhere = Body { fee: 1, ..body }.sign([&desk.owner, &world.payer]);
+        let fee = Body { fee: 1, ..Body::new(vec![world.coin(1)], Vec::new()) };
+        let elsewhere = with_fee(body.sign([&desk.owner]), fee, &world.payer);
         assert_eq!(world.ledger.offer(elsewhere), Err(Invalid::InputMissing.into()));
     }
     for change in [
@@ -151,4 +159,46 @@ fn a_revocation_cannot_take_back_a_queued_contest() {
     world.ledger.offer(revocation.clone()).unwrap();
     world.mine(1);
     assert!(world.is_included(&revocation) && world.is_included(&held));
+}
+
+#[test]
+fn the_owners_signature_on_a_revocation_is_good_for_nothing_else() {
+    let (mut world, desk) = (World::new(), Desk::new(0));
+    let owners = world.ledger.faucet(&[Entry::new(9, testkit::address(&desk.owner))]).unwrap();
+    let loot = Output::new(8, stranger(0));
+    let mark = Output { reference: vec![1; 35], ..loot.clone() };
+    for (inputs, output) in [(owners, loot.clone()), (vec![world.coin(9)], mark)] {
+        let fee = Body { fee: 1, ..Body::new(inputs, vec![output]) };
+        let forged = with_fee(desk.revocation(), fee, &world.payer);
+        assert_eq!(world.ledger.offer(forged), Err(Invalid::BadWitness.into()));
+    }
+    let from_nothing = Body { fee: 1, ..Body::new(Vec::new(), vec![loot]) };
+    let minted = with_fee(desk.revocation(), from_nothing, &world.payer);
+    assert_eq!(world.ledger.offer(minted), Err(Invalid::Unbalanced.into()));
+}
+
+#[test]
+fn a_bid_that_is_taken_back_takes_no_other_revocation_with_it() {
+    let (mut world, desk) = (World::new(), Desk::new(0));
+    world.ledger.offer(desk.revocation()).unwrap();
+    let coin = world.coin(100);
+    let paid = with_fee(desk.revocation(), world.spend(&[coin], 1, None).body, &world.payer);
+    world.ledger.offer(paid).unwrap();
+    world.ledger.offer(world.spend(&[coin], 3, None)).unwrap();
+    world.mine(1);
+    assert!(!desk.key_spends(&mut world));
+}
+
+#[test]
+fn a_revoked_key_puts_no_deposit_under_the_accounts_ids() {
+    let (mut world, desk) = (World::new(), Desk::new(0));
+    let (head, entries) = (world.head.id, vec![Entry::new(5, stranger(0))]);
+    let terms = Deposit { head, entries, refund: testkit::address(&desk.owner), deadline: 99 };
+    let coins = [world.coin(5), world.coin(5)];
+    let body = world.spend(&coins, 1, Some(Operation::Deposit(terms))).body;
+    let tagged = body.sign([&world.payer, &desk.key, &testkit::key("tag", 0)]);
+    assert_eq!(world.ledger.clone().offer(tagged.clone()), Ok(Offered::Queued));
+    world.ledger.offer(desk.revocation()).unwrap();
+    world.mine(1);
+    assert_eq!(world.ledger.offer(tagged), Err(Invalid::BadWitness.into()));
 }
