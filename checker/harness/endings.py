@@ -140,8 +140,16 @@ class Ending:
         await self._vanish(self.others)
         await asyncio.sleep(2)
         await self._stop_the_clock()
-        # The survivor may have restarted, and the record's checks judge the snapshot that it closes on.
-        await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head, "least_snapshot": 0})
+        await until("the survivor took the order to close", self._order_close)
+
+    async def _order_close(self) -> bool:
+        """Names a snapshot only at a node whose status says that it may lack the newest."""
+        order: Json = {"confirm": self.cluster.head}
+        status = await self.survivor.insist("/v1/status")
+        has_no_leader = not self.survivor.is_lone and status["group"]["role"] not in ("leader", "follower")
+        if status["close_held_by"] == "unvouched" or has_no_leader:
+            order["least_snapshot"] = status["saved"]
+        return "error" not in await self.survivor.post("/v1/head/close", order)
 
     async def stalled_turn(self) -> None:
         await asyncio.sleep(3)

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, Owed, Status};
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
-use headwater_format::{Entry, Output};
+use headwater_format::{Answer, Entry, Output, Transfer, encode};
 use headwater_ledger_net::LedgerClient;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -149,6 +149,54 @@ async fn a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it() -> Re
     relay.switch_to(&net.plan().ledger_url());
     net.save(member(0), &transfer).await?;
     Ok(())
+}
+
+#[tokio::test]
+async fn a_round_that_is_certified_after_the_lease_has_ended_is_not_held() -> Result<()> {
+    let (net, relay) = relayed(|relay, _| format!("{relay:?}")).await?;
+    let transfer = net.prepare(member(0), Output::new(5, net.address(member(1)))).await?;
+    let nowhere = tokio::net::TcpSocket::new_v4()?;
+    nowhere.bind(([127, 0, 0, 1], 0).into())?;
+    // The lease lasts until the test ends it.
+    net.ledger_admin()?.set_block_ms(3_600_000).await?;
+    net.ledger_admin()?.mine(1).await?;
+    let has_pace = |ms| {
+        move |it: &Status| {
+            it.obstacle.is_none() && it.ledger.as_ref().is_some_and(|it| it.block_ms == ms)
+        }
+    };
+    net.wait_for_status(member(1), has_pace(3_600_000)).await;
+    let before = net.client(member(1))?.barrier().await?;
+    seal_with_the_peer_paused(&net, member(1), member(0), &transfer).await?;
+    net.ledger_admin()?.set_block_ms(200).await?;
+    net.wait_for_status(member(1), has_pace(200)).await;
+    relay.switch_to(&nowhere.local_addr()?.to_string());
+    wait_for_lapse(&net, member(1)).await;
+
+    net.member(member(0)).resume();
+    let status =
+        net.wait_for_status(member(0), |it| it.owed.iter().any(|it| it.what == Owed::Hold)).await;
+    assert!(status.certified > Some(before) && status.certified > Some(status.saved));
+    relay.switch_to(&net.plan().ledger_url());
+    net.save(member(0), &transfer).await?;
+    Ok(())
+}
+
+/// Has `sealer` seal a round that cannot be certified until `peer` is resumed.
+async fn seal_with_the_peer_paused(
+    net: &Net,
+    sealer: MemberId,
+    peer: MemberId,
+    transfer: &Transfer,
+) -> Result<()> {
+    net.member(peer).pause();
+    let (client, bytes) = (net.client(sealer)?, encode(transfer));
+    let is_pending = || async {
+        let answer = client.submit(&bytes, std::time::Duration::from_secs(1)).await?;
+        ensure!(answer == Answer::Pending, "{answer:?}");
+        Ok(())
+    };
+    wait_for(None, is_pending).await
 }
 
 #[tokio::test]

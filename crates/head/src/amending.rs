@@ -517,7 +517,15 @@ impl Amending {
         let coming = self.coming().filter(|it| it.edition() == older + 1);
         let key = |it: &Manifest| Some(it.members[self.place_under(it)?].keys.head);
         let (old, new) = (key(known.at(older)), key(coming.unwrap_or(known.at(older + 1))));
-        (old.is_none() || old != new) && !mutant("take-transfers-while-exposed")
+        // After a loss of data, the agreed manifest may be one that takes it out.
+        let is_known =
+            |next| coming.is_some_and(|it| it.hash() == next) || known.with_hash(next).is_some();
+        let agreed = match header.changing() {
+            Some(Changing::Agreed { manifest, .. }) => Some(manifest),
+            _ => header.next(),
+        };
+        let is_unsure = !agreed.is_none_or(is_known) && !mutant("assume-that-it-stays");
+        (old.is_none() || old != new || is_unsure) && !mutant("take-transfers-while-exposed")
     }
 
     /// Tells the shell when the member becomes exposed, or safe. `header` is that of its

@@ -84,8 +84,14 @@ impl Report<'_> {
         self.own_work_us().into_iter().chain(self.inherited_work_us()).min()
     }
 
+    /// A firm that has left never sees its last round saved, and hears of no postponement. So it
+    /// counts no stall.
+    pub fn is_outside(&self) -> bool {
+        self.life.has_left() && !mutant("leavers-count-stalls")
+    }
+
     fn inherited_work_us(&self) -> Option<u64> {
-        let is_counting = self.stalls.is_some() && !self.life.is_closing();
+        let is_counting = self.stalls.is_some() && !self.life.is_closing() && !self.is_outside();
         self.countdown.inherited_since_us().filter(|_| is_counting)
     }
 
@@ -94,7 +100,10 @@ impl Report<'_> {
         let peers = self.identity.peers().filter(|_| self.life.may_vote());
         let debts = self.debts();
         let side_debts = peers.filter_map(|peer| Some(debts.as_ref()?.stalling_debt(peer)?.1));
-        side_debts.chain(self.round_work_us()).min().filter(|_| !self.life.is_settled())
+        side_debts
+            .chain(self.round_work_us())
+            .min()
+            .filter(|_| !self.life.is_settled() && !self.is_outside())
     }
 
     fn stall_us(&self) -> u64 {

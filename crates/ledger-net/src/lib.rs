@@ -41,7 +41,7 @@ pub use headwater_ledger::{
     EntryPage, Erased, Flood, HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout,
     PayoutReason, Rollback, Supply, TransferStatus, Violation,
 };
-pub use headwater_lookout::{Lookout, Now, Stamp};
+pub use headwater_lookout::{Lookout, Now, Stamp, Unusable};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::Offers;

@@ -25,6 +25,9 @@ const SPARED_US: u64 = 5_000_000;
 /// Twice to finality, and the turns of members who have no fuel.
 const FUNDING_BLOCKS: u64 = 60;
 
+/// Each lane may make so many records, however small the head.
+const SURE_RECORDS: usize = 16;
+
 impl World {
     pub(crate) fn end(&mut self) -> Verdict {
         if self.heads.len() > 1 || self.phase(0).is_none() || self.dice.percent(55) {
@@ -61,15 +64,7 @@ impl World {
                 }
             } else {
                 let closer = self.dice.pick(self.intact(head).collect::<Vec<_>>());
-                match closer {
-                    // A group that has no leader waits a while for one.
-                    Some(node) if self.group_of(node).is_some() => {
-                        _ = self.reply_to(node, Request::CloseFrom { least_snapshot: 0 })?
-                    }
-                    _ => closer.into_iter().for_each(|node| {
-                        _ = self.ask(node, Request::CloseFrom { least_snapshot: 0 })
-                    }),
-                }
+                closer.map_or(Ok(()), |node| self.order_close(node))?;
             }
         }
         // Unlike a close, that takes a signature from one that has just paid from its reserve.
@@ -194,12 +189,8 @@ impl World {
                     limit_us = self.now_us() + patience_us;
                 }
                 // A withdrawal that was pending may have taken the last coin, so that nothing was sent.
-                if self.now_us() > limit_us
-                    && self.wallets(head).any_coin().is_none()
-                    && std::mem::take(&mut may_fund)
-                {
+                if self.wallets(head).any_coin().is_none() && std::mem::take(&mut may_fund) {
                     self.fund();
-                    limit_us = self.now_us() + patience_us;
                 }
                 if self.now_us() > limit_us {
                     let status = self.status(node)?;
@@ -230,10 +221,13 @@ impl World {
         let saved = self.heads[self.nodes[sent.node].head].model.last_saved();
         let is_crowded = 2 * saved.entries.len() as u64 >= self.setup.terms.max_entries;
         let has_unpaid = saved.header.withdrawals.first_unpaid < saved.header.withdrawals.count;
+        let lane = self.nodes[sent.node].member;
+        let records = saved.records.values().filter(|(_, maker)| *maker == lane).count();
         let needs_room = |Transfer { body, .. }: &Transfer| {
             (is_crowded && body.outputs.len() > body.inputs.len())
                 || (has_unpaid && body.outputs.iter().any(|it| it.to_main_ledger))
-                || body.chained_account().is_some()
+                || (body.chained_account().is_some()
+                    && records + body.view().accounts().count() > SURE_RECORDS)
         };
         let is_it = |bytes: &[u8]| Transfer::decode_with_id(bytes).ok().map(|it| it.0) == sent.id();
         let has_it = |node: &Node| node.facts.pending.iter().flat_map(Chunk::transfers).any(is_it);
@@ -454,7 +448,7 @@ impl World {
         } else {
             self.paths.reach("ending: one member closes");
         }
-        self.reply_to(survivor, Request::CloseFrom { least_snapshot: 0 })?;
+        self.order_close(survivor)?;
         Ok(false)
     }
 

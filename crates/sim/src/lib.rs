@@ -39,6 +39,7 @@ mod members;
 mod model;
 mod network;
 mod node;
+mod orders;
 mod outsiders;
 mod relays;
 mod rules;

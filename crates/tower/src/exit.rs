@@ -239,7 +239,9 @@ async fn look_until_answered(views: &Views) -> Result<HeadView> {
     loop {
         match views.look().await {
             out @ Err(
-                LedgerError::Unreachable { .. } | LedgerError::Failed { status: 500.., .. },
+                LedgerError::Unreachable { .. }
+                | LedgerError::Failed { status: 408 | 429 | 500.., .. }
+                | LedgerError::Unusable { why: headwater_ledger_net::Unusable::Behind, .. },
             ) => {
                 retry.check(out).await;
             }

@@ -53,20 +53,18 @@ pub struct Tower {
 }
 
 impl Tower {
-    /// Opens the data folder and the port. Needs no answer from the ledger, and if the folder has a
+    /// Opens the data folder and the port. Needs no answer from the ledger, and if the folder may have a
     /// certificate to guard, no write to it.
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, release, listen, tls, token } = config;
         let views = Views::new(&ledger, &manifest, fuel_key.public());
         let fuel = fuel_key.public();
         let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), move || fuel);
-        let sentry = Arc::new(Sentry::new(
-            manifest.clone(),
-            fuel_key.public(),
-            Folder::lock(&data)?,
-            shares_fuel_key,
-        )?);
-        if sentry.kit().is_none() {
+        let folder = Folder::lock(&data)?;
+        let is_new = folder.is_new();
+        let sentry =
+            Arc::new(Sentry::new(manifest.clone(), fuel_key.public(), folder, shares_fuel_key)?);
+        if is_new {
             sentry.open_vault()?;
         }
         let lease_file = LeaseFile::open(&data, Stamp::known_from(&manifest, None));

@@ -74,9 +74,16 @@ impl Folder {
                 kit.inspect(|certificate| _ = memory.raise(certificate));
                 Ok(memory.certificate().cloned())
             }
-            Err(error) if error.is::<io::Error>() && kit.is_some() => Ok(kit),
+            Err(error) if error.is::<io::Error>() => Ok(kit),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether it is known to have neither a vault nor a kit.
+    pub fn is_new(&self) -> bool {
+        [FILE, CERTIFICATES_FILE, KIT_FILE]
+            .iter()
+            .all(|it| matches!(self.path.join(it).try_exists(), Ok(false)))
     }
 
     fn kit_certificate(&self, manifest: &Manifest) -> Result<Option<Arc<Certificate>>> {

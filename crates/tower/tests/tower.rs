@@ -429,3 +429,43 @@ async fn it_vouches_for_no_snapshot_under_a_fee_that_it_could_not_pay() {
     stage.admin.mine(11).await.unwrap();
     until(async || tower.put(&turned).await.is_ok()).await;
 }
+
+#[tokio::test]
+async fn a_watchtower_that_can_read_neither_vault_nor_kit_at_its_start_waits_for_them() {
+    let stage = Stage::new().await;
+    let tower = stage.start_tower(None).await;
+    tower.supply(&stage.newest).await;
+    tower.stop().await;
+    let path = |name: &str| stage.folder.path().join("tower").join(name);
+    std::fs::remove_file(path("exit-kit.json")).unwrap();
+    std::fs::rename(path("vault"), path("aside")).unwrap();
+    std::os::unix::fs::symlink(path("vault"), path("vault")).unwrap();
+
+    let tower = stage.start_tower(None).await;
+    std::fs::rename(path("aside"), path("vault")).unwrap();
+    until(async || tower.status().await.snapshot == Some(stage.newest.number())).await;
+}
+
+#[tokio::test]
+async fn an_exit_waits_out_a_gateway_that_limits_its_rate() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+    let gateway = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ledger =
+        LedgerClient::new(&format!("http://{}", gateway.local_addr().unwrap()), None).unwrap();
+    let refuse_a_few = async {
+        for _ in 0..4 {
+            let (mut socket, _) = gateway.accept().await.unwrap();
+            _ = socket.read(&mut [0; 4096]).await;
+            _ = socket
+                .write_all(b"HTTP/1.1 429 Busy\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
+                .await;
+            _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+    };
+    let key = head.members[0].head.clone();
+    tokio::select! {
+        exit = Exit::new(ledger, head.manifest, key.clone(), key) => panic!("it gave up: {:?}", exit.err()),
+        () = refuse_a_few => {}
+    }
+}

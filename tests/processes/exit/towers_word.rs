@@ -22,10 +22,13 @@ struct Hurried {
 
 impl Hurried {
     async fn start(spec: Spec) -> Result<Self> {
-        Self::start_with(spec, |_| {}).await
+        Self::start_with(spec, async |_, _, _| {}).await
     }
 
-    async fn start_with(spec: Spec, before_the_close: fn(&Watchtower)) -> Result<Self> {
+    async fn start_with(
+        spec: Spec,
+        before_the_close: impl AsyncFnOnce(&Watchtower, &Net, &Transfer),
+    ) -> Result<Self> {
         let mut plan = Stage::plan_with(spec)?;
         let tower = Watchtower::start(&mut plan).await?;
         let (direct, net) = (plan.ledger_url(), Net::lay_out(plan));
@@ -55,7 +58,7 @@ impl Hurried {
         nowhere.bind(([127, 0, 0, 1], 0).into())?;
         relay.switch_to(&nowhere.local_addr()?.to_string());
 
-        before_the_close(&tower);
+        before_the_close(&tower, net, &unsent).await;
         net.close_with(CHEAT, last).await?;
         admin.mine(WINDOW_BLOCKS + 1).await?;
         Ok(Self { stage, tower, relay, stuck, saved, unsent, _nowhere: nowhere })
@@ -99,8 +102,36 @@ async fn a_member_that_is_cut_off_holds_nothing_once_a_window_has_been_mined() -
 }
 
 #[tokio::test]
+async fn nor_does_it_hold_a_round_that_it_had_sealed_before() -> Result<()> {
+    // Both seal under their leases, and the round then waits for the watchtower's mark.
+    let seal = async |tower: &Watchtower, net: &Net, transfer: &Transfer| {
+        let client = net.client(CHEAT).unwrap();
+        let before = client.barrier().await.unwrap();
+        tower.process.kill();
+        client.submit(&headwater_format::encode(transfer), Default::default()).await.unwrap();
+        net.wait_for_status(CHEAT, |it| it.signed > before && it.condition == Condition::Stalled)
+            .await;
+    };
+    let hurried = Hurried::start_with(spec(2), seal).await?;
+    let net = &hurried.stage.devnet;
+    let is_cut_off =
+        |it: &Status| it.obstacle.as_ref().is_some_and(|why| why.contains("main ledger"));
+    let before = net.wait_for_status(HONEST, is_cut_off).await;
+    hurried.tower.process.start()?;
+    net.wait_for_status(HONEST, |it| it.certified > before.certified).await;
+    let answer = net
+        .client(CHEAT)?
+        .submit(&headwater_format::encode(&hurried.unsent), std::time::Duration::from_secs(2))
+        .await?;
+    assert!(!answer.is_final(), "{answer:?}");
+    assert_eq!(net.client(HONEST)?.status().await?.member.saved, before.saved);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_lease_ends_before_a_window_that_is_mined_while_the_watchtower_is_down() -> Result<()> {
-    let hurried = Hurried::start_with(with_group(), |tower| tower.process.kill()).await?;
+    let hurried =
+        Hurried::start_with(with_group(), async |tower, _, _| tower.process.kill()).await?;
     hurried.assert_nothing_is_saved(async {}).await;
     Ok(())
 }

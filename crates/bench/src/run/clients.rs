@@ -144,13 +144,20 @@ impl Clients {
         if fault.kind == FaultKind::StaleClose {
             return self.close_stale(stage, fault, members.next().unwrap_or(0)).await;
         }
+        // Only then may a member refuse a plain order, which a workload means in any case.
+        let may_have_missed_a_peer = stage
+            .workload
+            .faults_of(self.head)
+            .any(|it| !it.kind.is_on_ledger() && !it.kind.asks_to_close());
         let ask = async |member: usize| {
             let client = &self.senders.entrances[member].any;
             for attempt in 0.. {
                 let outcome = match fault.kind {
                     FaultKind::End => client.end(self.id).await,
-                    // A workload's order holds whatever the member has been through.
-                    _ => client.close_from(self.id, 0).await,
+                    _ if attempt > 0 && may_have_missed_a_peer => {
+                        client.close_from(self.id, 0).await
+                    }
+                    _ => client.close(self.id).await,
                 };
                 let Err(error) = outcome else { return };
                 if attempt == 0 {

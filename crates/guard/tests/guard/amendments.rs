@@ -130,3 +130,28 @@ fn no_reserve_is_made_for_a_fee_whose_approval_is_taken_back() {
     world.run(3);
     assert_eq!(world.offers_sent, 0);
 }
+
+#[test]
+fn a_watchtower_that_was_never_told_of_a_higher_fee_makes_its_reserve_from_the_announcement() {
+    let mut world = World::funded(&[2]);
+    let old = world.heads[0].script.clone();
+    let tower = world.member(
+        &old,
+        testkit::key("tower", 0),
+        None,
+        &[3 * old.manifest.terms.dispute_fee; 30],
+    );
+    let (head, mut manifest) = (&mut world.heads[0], old.manifest.amended());
+    manifest.terms.dispute_fee *= 5;
+    head.members.push(tower);
+    head.members[0].guard.expect(Some(manifest.clone()));
+    head.best = head.script.certify_at(Some(Changing::Announcing { next: manifest.hash() }));
+    world.run_until(5, |world| on_ledger(world).announced().is_some());
+    // While it lacks that reserve, it lets its member hold nothing under the new manifest.
+    let too_dear = |world: &World| {
+        world.heads[0].members[2].guard.too_dear(&world.heads[0].view(&world.ledger, 2))
+    };
+    assert_eq!(too_dear(&world), Some(1));
+    world.run(FINALITY_BLOCKS + 2);
+    assert_eq!(too_dear(&world), None);
+}

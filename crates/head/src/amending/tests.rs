@@ -30,3 +30,14 @@ fn a_manifest_that_release_0_8_logged_is_known_but_not_proven() {
     assert_eq!(amending.known.get().hash(), proposal.hash());
     assert_eq!(amending.known.proven().edition(), 0);
 }
+
+/// That release runs again if a staged one keeps failing, and drops a record that it cannot read whole.
+#[test]
+#[should_panic(expected = "known issue: a fallback forgets an approval")]
+fn release_0_8_can_read_an_approval_that_was_given_a_second_time() {
+    let (_, head) = two_members();
+    let mut amending = started_on(&[&head.manifest], Some(&head.manifest.amended()));
+    amending.traces.earlier = 1;
+    let Some(Record::Amending(bytes)) = amending.new_record() else { panic!("nothing is logged") };
+    assert!(decode::<Facts>(&bytes).is_ok(), "known issue: a fallback forgets an approval");
+}

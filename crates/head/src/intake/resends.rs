@@ -1,13 +1,19 @@
 //! Joins a resend to its first copy, while that waits for its answer, and gives both the same.
 
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::HashMap;
 use headwater_format::{Answer, TransferId};
+use headwater_mutants::mutant;
 use headwater_state::{Checked, FifoMap};
 
 use crate::outbox::Outbox;
 use crate::request::Ticket;
+
+/// With so many waiting, a resend of a `pending` transfer takes the place of that one's oldest resend,
+/// whose caller has most likely gone. So resends cannot fill the member.
+const MOST_JOINED: usize = 4096;
 
 /// What a resend has in common with its first copy: the id, and a hash of who signed. A copy with
 /// other signers gets its own try, as a `Rekey` can still void the first one's witnesses.
@@ -17,7 +23,7 @@ struct FirstCopy {
     likeness: Likeness,
     is_pending: bool,
     is_aside: bool,
-    resends: Vec<Ticket>,
+    resends: VecDeque<Ticket>,
 }
 
 #[derive(Default)]
@@ -79,7 +85,8 @@ impl Resends {
 
     fn keep(&mut self, ticket: Ticket, likeness: Likeness) {
         self.by_likeness.insert(likeness, ticket);
-        let first = FirstCopy { likeness, is_pending: false, is_aside: false, resends: Vec::new() };
+        let first =
+            FirstCopy { likeness, is_pending: false, is_aside: false, resends: VecDeque::new() };
         self.first_copies.entry(ticket).or_insert(first);
     }
 
@@ -93,9 +100,16 @@ impl Resends {
         let Some(first) = first.and_then(|it| self.first_copies.get_mut(it)) else {
             return false;
         };
-        first.resends.push(ticket);
-        self.joined += 1;
-        self.aside += usize::from(first.is_aside);
+        let is_crowded =
+            first.is_pending && self.joined >= MOST_JOINED && !mutant("keep-every-resend");
+        match first.resends.pop_front_if(|_| is_crowded) {
+            Some(oldest) => out.answer(vec![(oldest, Answer::Unknown)]),
+            None => {
+                self.joined += 1;
+                self.aside += usize::from(first.is_aside);
+            }
+        }
+        first.resends.push_back(ticket);
         if first.is_pending {
             out.answer(vec![(ticket, Answer::Pending)]);
         }
@@ -141,6 +155,28 @@ mod tests {
             assert!(matches!(&told[..], [Effect::Answers(it)] if *it == [(0, saved), (1, saved)]));
             assert!(!resends.join(2, &copy, &mut out));
         }
+    }
+
+    #[test]
+    fn endless_resends_of_a_pending_transfer_take_bounded_room_and_its_first_copy_stays() {
+        let waiting = || {
+            let (mut resends, mut out) = (Resends::default(), Outbox::new(Now::default()));
+            let (copy, saved, last) =
+                (Checked::recall(&[]), Answer::Saved { snapshot: 3 }, 100_000);
+            resends.add_first_copy(0, &copy);
+            resends.answer(vec![(0, Answer::Pending)], &mut out);
+            (1..=last).for_each(|ticket| assert!(resends.join(ticket, &copy, &mut out)));
+            let waiting = resends.transfers();
+            resends.answer(vec![(0, saved)], &mut out);
+            let Some(Effect::Answers(told)) = out.take_effects().pop() else { panic!("no answer") };
+            assert!(told.contains(&(0, saved)) && told.contains(&(last, saved)));
+            (waiting, resends.transfers())
+        };
+        assert_eq!(waiting(), (MOST_JOINED, 0));
+        assert_eq!(
+            headwater_mutants::with_mutant("keep-every-resend", waiting),
+            Some((100_000, 0))
+        );
     }
 
     #[test]

@@ -7,7 +7,7 @@ use headwater_format::Header;
 use super::Report;
 
 impl Report<'_> {
-    pub(super) fn membership(&self) -> Membership {
+    pub fn membership(&self) -> Membership {
         let (manifest, best) = (&self.identity.manifest, self.votes.certificates().best());
         let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
         let newest = best.map(|it| &it.header).or(on_ledger.map(|it| &it.certificate.header));

@@ -156,6 +156,9 @@ impl Story {
 
     fn live(&mut self) -> Verdict {
         self.open()?;
+        if self.world.dice.percent(15) {
+            self.restore_a_withdrawn_approval()?;
+        }
         self.is_paying = true;
         if self.leaves() && self.world.dice.percent(40) {
             self.approve_with_a_deposit_under_way()?;
@@ -249,6 +252,37 @@ impl Story {
     fn approve(&mut self, firm: usize) {
         let request = Request::Approve(Some(Box::new(self.approval())));
         self.world.tell(firm, Event::Request { ticket: u64::MAX, request });
+    }
+
+    fn ask(&mut self, firm: usize, request: Request) -> Verdict<Reply> {
+        let ticket = 1 << 50;
+        self.world.tell(firm, Event::Request { ticket, request });
+        self.run_until("the reply", |it| it.world.replies.contains_key(&ticket))?;
+        Ok(self.world.replies.remove(&ticket).expect("it has come"))
+    }
+
+    /// The firm that stays takes an approval back, and is then restored from a backup that has it.
+    fn restore_a_withdrawn_approval(&mut self) -> Verdict {
+        self.paths.reach("a backup had an approval that was taken back");
+        self.has_had_faults = true;
+        self.ask(STAYER, Request::Approve(Some(self.approval().into())))?;
+        let backup = self.world.firms[STAYER].disk.copy();
+        // A seal that still proposed could rightly bring agreement.
+        self.run_us(BLOCK_US)?;
+        self.away = Vec::from_iter((0..STAYER).filter(|_| self.world.dice.percent(60)));
+        self.away.iter().for_each(|&firm| self.world.lose_power(firm));
+        self.ask(STAYER, Request::Approve(None))?;
+        let pause_us = self.world.dice.up_to(3 * BLOCK_US);
+        self.run_us(pause_us)?;
+        self.world.lose_power(STAYER);
+        self.world.firms[STAYER].disk = backup;
+        self.away.clear();
+        self.run_until("all to be up", |it| it.world.firms.iter().all(|it| it.process.is_some()))?;
+        self.run_us(5 * BLOCK_US)?;
+        let reply = self.ask(STAYER, Request::Status)?;
+        let is_gone = matches!(&reply, Reply::Status(it) if it.amendment.is_none());
+        require!(P1, is_gone, "an approval came back: {reply:?}");
+        Ok(())
     }
 
     fn approval(&self) -> Approval {
@@ -490,9 +524,11 @@ impl Story {
             }
         }
 
-        self.world.tell(
-            STAYER,
-            Event::Request { ticket: u64::MAX, request: Request::CloseFrom { least_snapshot: 0 } },
+        let reply = self.ask(STAYER, Request::Close)?;
+        require!(
+            P5,
+            reply == Reply::Accepted,
+            "a member that has just saved answers a close with {reply:?}"
         );
         self.run_until("the list's payout", |it| {
             it.world.ledger.balance(&list_payee()) == it.clients.listed

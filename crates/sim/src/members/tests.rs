@@ -54,13 +54,6 @@ impl Story {
         Ok(self.clients.saved_in.values().copied().max().expect("it was saved"))
     }
 
-    fn ask(&mut self, firm: usize, request: Request) -> Verdict<Reply> {
-        let ticket = 1 << 50;
-        self.world.tell(firm, Event::Request { ticket, request });
-        self.run_until("the reply", |it| it.world.replies.contains_key(&ticket))?;
-        Ok(self.world.replies.remove(&ticket).expect("it has come"))
-    }
-
     fn status(&mut self, firm: usize) -> Verdict<Status> {
         let Reply::Status(status) = self.ask(firm, Request::Status)? else { panic!("no status") };
         Ok(*status)

@@ -15,6 +15,7 @@ fn members_and_keys_change_with_faults_and_betrayals_at_every_step() {
     let found = sweep_with(simulate_members, 0..150, None, 1);
     assert!(found.failures.is_empty(), "{:#?}", found.failures);
     for path in [
+        "a backup had an approval that was taken back",
         "a disk was lost, or put back from a copy",
         "a forgery won, before a joiner had answered for anything",
         "a leaver's deposit was under way",

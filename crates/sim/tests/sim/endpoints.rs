@@ -169,3 +169,62 @@ fn a_name_that_rotates_hides_no_gateway() {
 fn a_good_gateway_is_found_behind_many_bad_ones() {
     assert_script_catches("address-keeps-its-place", || outlasts_a_bad_gateway(Listing::Crowded));
 }
+
+/// Node 0 seals under its lease, and the round is certified only once `lapse` has ended that.
+fn certifies_but_holds_nothing(lapse: fn(&mut World) -> Verdict) -> Verdict {
+    let mut world = World::funded(Setup { members: 3, liars: 2, ..Setup::default() }, 1)?;
+    world.heads[0].plot.ignores_close = true;
+    world.run_blocks(15)?;
+    world.trade(1)?;
+    world.inject(Fault::Lie { head: 0, lie: Lie::FrozenHeight, victims: u16::MAX })?;
+    let (saved, payment) = (world.saved(), world.payment());
+    world.inject(Fault::Pause { node: 2 })?;
+    world.send_transfer(0, &payment);
+    world.run_us(100_000)?;
+    lapse(&mut world)?;
+    world.heal(Fault::Pause { node: 2 })?;
+    world.wait_for("the certificate", |it| it.heads[0].model.highest_certified() > saved)?;
+    world.run_blocks(3)?;
+    assert_eq!(world.saved(), saved);
+    Ok(())
+}
+
+fn close_unseen(world: &mut World, is: BadEndpoint) -> Verdict {
+    world.inject(Fault::Endpoint { node: 0, is })?;
+    close_long_ago(world)
+}
+
+#[test]
+fn a_certified_round_is_not_held_behind_a_bad_endpoint() {
+    assert_script_catches("no-lease", || {
+        certifies_but_holds_nothing(|it| close_unseen(it, BadEndpoint::Stuck))
+    });
+    assert_script_catches("no-lease", || {
+        certifies_but_holds_nothing(|it| close_unseen(it, BadEndpoint::Behind))
+    });
+    assert_script_catches("no-lease", || {
+        certifies_but_holds_nothing(|it| close_unseen(it, BadEndpoint::Foreign))
+    });
+}
+
+#[test]
+fn nor_after_a_restart() {
+    assert_script_catches("no-lease", || {
+        certifies_but_holds_nothing(|world| {
+            close_unseen(world, BadEndpoint::Stuck)?;
+            world.restart(0)
+        })
+    });
+}
+
+#[test]
+fn nor_after_a_pause_that_the_boot_clock_misses() {
+    assert_script_catches("no-lease", || {
+        certifies_but_holds_nothing(|world| {
+            world.inject(Fault::LedgerCut { node: 0 })?;
+            world.inject(Fault::Freeze { node: 0 })?;
+            close_long_ago(world)?;
+            world.heal(Fault::Freeze { node: 0 })
+        })
+    });
+}

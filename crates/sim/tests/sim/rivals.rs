@@ -134,8 +134,12 @@ fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict 
                 }
             }
         }
-        // The doubt may have ended already.
-        world.wait_for("a save", |world| world.saved() > hidden.number())?;
+        // The doubt may have ended already, and a wiped node has lost the payments that it had.
+        let (saved, payment) = (world.saved(), world.payment());
+        if saved > hidden.number() {
+            world.send_transfer(0, &payment);
+        }
+        world.wait_for("a save", |world| world.saved() > saved.max(hidden.number()))?;
         outlive(world, hidden)?;
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Steps that scripts share. All are about head 0, whose members are nodes 0 and up.
 
 use headwater_format::{Address, Answer, DepositId, Entry, Output, Transfer};
-use headwater_head::{Request, Status, Ticket};
+use headwater_head::{Status, Ticket};
 use headwater_ledger::DepositState;
 use headwater_sim::{Setup, Verdict, World};
 
@@ -118,7 +118,7 @@ impl Script for World {
     }
 
     fn exit(&mut self, node: usize) -> Verdict {
-        self.ask(node, Request::CloseFrom { least_snapshot: 0 });
+        self.order_close(node)?;
         self.await_payouts(0)?;
         self.finish()
     }

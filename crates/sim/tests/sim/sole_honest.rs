@@ -2,7 +2,6 @@
 //! again. Its peers go back with it, keep every header that it ever signed, and show those later.
 
 use headwater_format::{Certificate, Operation, Phase};
-use headwater_head::Request;
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 use headwater_store::FakeDisk;
 
@@ -105,7 +104,7 @@ impl Plot {
     /// The world's own audit requires that the head ends on the chain that was saved, and no lower.
     fn end(mut self) -> Verdict {
         self.world.censor = |_| false;
-        self.world.ask(HONEST, Request::CloseFrom { least_snapshot: 0 });
+        self.world.order_close(HONEST)?;
         let deadline = self.world.ledger.tip().height + 2 * self.world.setup.terms.window_blocks;
         while self.world.heads[0].books.settled.is_none() {
             assert!(self.world.ledger.tip().height < deadline, "the head has not settled");

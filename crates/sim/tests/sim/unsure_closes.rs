@@ -152,3 +152,14 @@ fn two_restored_members_neither_vote_nor_close_before_they_have_heard_the_third(
         world.trade(3)
     });
 }
+
+#[test]
+fn a_node_or_a_group_that_has_heard_everyone_takes_a_plain_order() {
+    fn exits_at(node: usize) -> Verdict {
+        let (mut world, ..) = grouped(impatient())?;
+        world.trade(3)?;
+        world.exit(node)
+    }
+    assert_script_catches("refuse-any-plain-close", || exits_at(0));
+    assert_script_catches("refuse-any-plain-close", || exits_at(crate::groups::GROUP));
+}

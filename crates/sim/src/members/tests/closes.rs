@@ -182,3 +182,32 @@ fn a_leaver_still_closes_if_the_others_vanish_at_the_turn() -> Verdict {
     assert_eq!(story.ask(LEAVER, Request::Close)?, Reply::Accepted);
     story.settle().map(drop)
 }
+
+#[test]
+fn a_firm_that_has_left_does_not_close_a_head_whose_members_wait_for_a_joiner() {
+    needs("leavers-count-stalls", || {
+        let mut story = opened(|plan| (plan.leaves, plan.joins) = (true, true))?;
+        story.vanish(JOINER);
+        story.reach_step(3)?;
+        for firm in [1, STAYER] {
+            story.ask(firm, Request::Postpone { blocks: 1000 })?;
+        }
+        story.run_blocks(3 * STALL_LIMIT_BLOCKS)?;
+        assert!(story.is_open());
+        story.away.clear();
+        story.reach_step(RETIRED)
+    });
+}
+
+#[test]
+fn a_firm_that_has_yet_to_join_refuses_to_close_and_can_once_it_has_joined() {
+    needs("joiners-take-orders", || {
+        let mut story = opened(|plan| plan.joins = true)?;
+        let reply = story.ask(JOINER, Request::CloseFrom { least_snapshot: 0 })?;
+        assert!(matches!(reply, Reply::Failed(Failure::Amendment(_))), "{reply:?}");
+        story.reach_step(RETIRED)?;
+        story.world.sole_guard = Some(JOINER);
+        assert_eq!(story.ask(JOINER, Request::Close)?, Reply::Accepted);
+        story.settle().map(drop)
+    });
+}

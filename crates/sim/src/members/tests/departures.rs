@@ -226,3 +226,20 @@ fn a_backlog_that_comes_after_a_leavers_approval_holds_it_until_its_operator_say
         story.run_until("the agreement", |it| it.step() > 0)
     });
 }
+
+#[test]
+fn a_leaver_that_loses_its_disk_before_the_announcement_still_takes_no_transfer() {
+    needs("assume-that-it-stays", || {
+        let mut story = leaving()?;
+        // No guard announces the manifest.
+        story.world.sole_guard = Some(JOINER);
+        story.reach_step(2)?;
+        story.restore(LEAVER, FakeDisk::new(0));
+        story.run_blocks(3)?;
+        assert!(story.status(LEAVER)?.amendment.unwrap().refuses_transfers);
+        assert!(story.world.exposed.contains(&LEAVER));
+        story.world.sole_guard = Some(LEAVER);
+        assert_eq!(story.ask(LEAVER, Request::Close)?, Reply::Accepted);
+        story.settle().map(drop)
+    });
+}
