@@ -29,6 +29,9 @@ const LATE_PONG_PROBES: u64 = 4;
 /// A path on which so many links have carried no round counts as cut, however young its link is.
 const FUTILE_LINKS: u8 = 3;
 
+/// An heir that always loses must not keep the group electing.
+const OWED_TERMS: u8 = 3;
+
 /// The last two turns each get this fraction of the stall limit.
 const TURNS_IN_LIMIT: u64 = 8;
 
@@ -94,9 +97,18 @@ pub(crate) struct Handover {
     linked: u16,
     /// By peer: how many links to it have broken while work waited, with no round certified.
     breaks: [u8; MAX_MEMBERS],
-    /// That node's turn is in the log under this name, so a hand-over that fails is repeated.
-    pub owed_turn: Option<(Seat, u64)>,
+    pub owed_turn: Option<OwedTurn>,
     idle_turns: IdleTurns,
+}
+
+/// A turn is in the log before it begins, so its hand-over is repeated until that node has led.
+#[derive(Clone, Copy)]
+pub(crate) struct OwedTurn {
+    pub seat: Seat,
+    /// What the log calls it.
+    pub name: u64,
+    /// Those that this node has won since, as an heir that stands late loses the election.
+    pub terms: u8,
 }
 
 /// The hand-overs for a peer since the last certified round, while no work waited. They cannot put
@@ -123,8 +135,10 @@ impl Handover {
     pub fn reset(&mut self, leads_since_us: u64) {
         let Self { slow, idle_turns, limit_blocks, peers, .. } = *self;
         let pace = Pace { timed: None, ..self.pace };
+        let owed = self.owed_turn.map(|it| OwedTurn { terms: it.terms + 1, ..it });
         *self =
             Self { pace, slow, idle_turns, limit_blocks, peers, leads_since_us, ..Self::default() };
+        self.owed_turn = owed.filter(|it| it.terms <= OWED_TERMS);
     }
 
     pub fn slowness(&self, now_us: u64) -> Option<NodeTrouble> {

@@ -11,6 +11,9 @@ const SLOW_DISK_US: u64 = 300_000;
 
 impl World {
     fn disk_delay_us(&mut self, node: usize) -> u64 {
+        if let Some(us) = self.nodes[node].sync_us.filter(|_| self.nodes[node].has_steady_syncs) {
+            return us;
+        }
         self.latency_us(if self.nodes[node].has_slow_disk {
             SLOW_DISK_US
         } else {

@@ -97,6 +97,8 @@ pub struct Node {
     pub(crate) has_slow_disk: bool,
     /// How long its syncs take, if a script says.
     pub sync_us: Option<u64>,
+    /// Each takes just that long, so no lucky one ends a livelock.
+    pub has_steady_syncs: bool,
     /// A link to a peer breaks at any message of its own that is longer.
     pub breaks_links_above: Option<usize>,
     /// `bandwidth_to_peers` holds only on the way to this node.
@@ -171,6 +173,7 @@ impl Node {
             outage: None,
             has_slow_disk: false,
             sync_us: None,
+            has_steady_syncs: false,
             breaks_links_above: None,
             thin_only_to: None,
             longest_to_mate: 0,

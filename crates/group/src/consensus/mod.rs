@@ -103,6 +103,9 @@ pub struct Consensus {
     writes: VecDeque<(u64, Option<u64>)>,
     last_write: u64,
     must_write: bool,
+    /// The write that its vote waits for, and since when. Until that ends, the election has not
+    /// failed, so it neither begins another nor encourages one.
+    unsynced_vote: Option<(u64, u64)>,
 }
 
 impl Consensus {
@@ -123,6 +126,7 @@ impl Consensus {
             writes: VecDeque::new(),
             last_write: 0,
             must_write: false,
+            unsynced_vote: None,
         }
     }
 
@@ -263,6 +267,7 @@ impl Consensus {
             // A follower never refuses entries of its own term, so this only tells of a later one.
             Kind::Appended => !message.is_refusal || message.term > self.term(),
             Kind::TakeOver => self.is_joined() && self.stance.will != Will::Never,
+            Kind::AskPreVote if self.is_vote_unsynced() => false,
             Kind::AskPreVote | Kind::AskVote if !self.may_vote_for(message.position) => false,
             Kind::AskPreVote | Kind::AskVote if self.leader() == Some(from) => {
                 // Its own leader has stepped down.
@@ -301,12 +306,21 @@ impl Consensus {
         let mut progress = Progress::default();
         self.wake_at_us = u64::MAX;
         self.tend_followers(now_us, has_overslept, &mut progress);
+        if !self.is_vote_unsynced()
+            && let Some((_, since_us)) = self.unsynced_vote.take()
+        {
+            self.timers.on_vote_synced(now_us.saturating_sub(since_us), now_us);
+        }
         self.stand_if_due(now_us);
         self.take_ready(now_us, &mut progress);
         if self.leading.is_none() {
             self.wake_at_us = self.stand_at_us();
         }
         progress
+    }
+
+    fn is_vote_unsynced(&self) -> bool {
+        self.unsynced_vote.zip(self.writes.front()).is_some_and(|(vote, next)| next.0 <= vote.0)
     }
 
     fn stand_if_due(&mut self, now_us: u64) {
@@ -316,8 +330,8 @@ impl Consensus {
         self.raft.forget_leader();
         self.timers.on_leader_gone(now_us);
         self.timers.on_tried(now_us);
-        // An election that waits for this node's own disk has not failed.
-        let is_writing = self.raft.state == StateRole::Candidate && !self.writes.is_empty();
+        let is_writing = self.is_vote_unsynced()
+            || (self.raft.state == StateRole::Candidate && !self.writes.is_empty());
         if self.stance.will != Will::Never && self.may_vote_for(self.position()) && !is_writing {
             self.raft.campaign();
         }
@@ -344,6 +358,12 @@ impl Consensus {
                     self.timers.on_election(now_us, message.kind == Kind::Vote);
                 }
                 _ => {}
+            }
+            if matches!(message.kind, Kind::AskVote | Kind::Vote)
+                && !message.is_refusal
+                && !mutant("time-elections-without-the-disk")
+            {
+                self.unsynced_vote = Some((self.last_write, now_us));
             }
             let waits = Library::waits_for_disk(message.kind);
             progress.messages.push((to, message, waits));

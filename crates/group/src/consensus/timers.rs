@@ -11,6 +11,10 @@ use crate::timing::{
 const USUAL_DOUBLINGS: usize = 5;
 /// Hours, and only there so that no sum overflows.
 const MOST_DOUBLINGS: usize = 16;
+/// A candidate's vote, a voter's, and the winner's first entry.
+const SYNCS_PER_ELECTION: u64 = 3;
+/// A disk that hung once says little about the others. Doubling does the rest.
+const LONGEST_ALLOWANCE_US: u64 = 10_000_000;
 
 pub(super) struct Timers {
     /// This node's place among the three.
@@ -66,6 +70,12 @@ impl Timers {
         let most = if mutant("elect-within-seconds") { USUAL_DOUBLINGS } else { MOST_DOUBLINGS };
         self.stand_from_us = now_us + (wait_us << self.elections.min(most));
         self.elections += usize::from(is_new_term);
+    }
+
+    /// Its vote has only now left, and the others' disks may be as slow as its own.
+    pub fn on_vote_synced(&mut self, took_us: u64, now_us: u64) {
+        let allowance_us = (SYNCS_PER_ELECTION * took_us).min(LONGEST_ALLOWANCE_US);
+        self.stand_from_us = self.stand_from_us.max(now_us + allowance_us);
     }
 
     /// That mate may have a quick disk, so a long wait is cut short.

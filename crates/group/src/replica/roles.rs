@@ -9,7 +9,7 @@ use super::rules::Rules;
 use crate::bounds::Bounded;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
-use crate::handover::{Turn, best, last_turn_of};
+use crate::handover::{OwedTurn, Turn, best, last_turn_of};
 use crate::pair::NodeId;
 use crate::start::terms_of_entry;
 use crate::{Effect, Notice};
@@ -187,6 +187,9 @@ impl Replica {
 
     pub(super) fn hand_over_if_better(&mut self) {
         let (trouble, paths, now_us) = (self.trouble(), self.paths(), self.now.mono_us);
+        let trouble = trouble.filter(|it| !(it.is_slowness() && self.stays_though_slow()));
+        let leader = self.mates.leader().map(|(_, seat)| seat);
+        self.handover.owed_turn.take_if(|it| Some(it.seat) == leader);
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
         if let Stage::Leading { outranked, .. } = &mut self.stage {
             let outlook = self.member.outlook();
@@ -228,14 +231,19 @@ impl Replica {
         }
     }
 
+    /// Once nodes take turns in a stall, the quicker one may be just the one that could not save.
+    fn stays_though_slow(&self) -> bool {
+        !self.member.outlook().turns.is_empty() && !self.health().is_disk_hung
+    }
+
     /// Lets a mate try whether the head does better with it.
     fn give_turn(&mut self) {
         let Some(consensus) = &self.consensus else { return };
         let outlook = self.member.outlook();
         let turn = self.handover.next_turn(&outlook, consensus, &self.mates, &mut self.out);
-        let owed = self.handover.owed_turn.filter(|it| outlook.turns.contains(&it.1));
+        let owed = self.handover.owed_turn.filter(|it| outlook.turns.contains(&it.name));
         let is_owed = |seat, trouble: Option<NodeTrouble>| {
-            owed.is_some_and(|it| it.0 == seat)
+            owed.is_some_and(|it| it.seat == seat)
                 && trouble.is_none_or(NodeTrouble::is_slowness)
                 && self.mates.health(seat).is_some_and(|it| !it.is_disk_hung)
         };
@@ -253,7 +261,7 @@ impl Replica {
             }
         };
         self.mates.id(seat).into_iter().for_each(|it| self.tell(GroupNews::TurnTaken(name(it))));
-        self.handover.owed_turn = self.mates.id(seat).map(|it| (seat, name(it)));
+        self.handover.owed_turn = self.mates.id(seat).map(|it| OwedTurn { seat, name: name(it), terms: 0 });
         self.hand_over(seat, why);
         // The heir must get the record of its turn, and no entry follows the word to take over.
         self.poll_member();

@@ -2,7 +2,7 @@
 
 use headwater_format::{Answer, Output, Phase, encode};
 use headwater_head::Request;
-use headwater_sim::{Fault, Outcome, Verdict, World, sweep_with};
+use headwater_sim::{Fault, Outcome, Promise, Verdict, Violation, World, sweep_with};
 
 use crate::groups::{GROUP, grouped, roles, setup, wait_us};
 use crate::mutants::assert_script_catches;
@@ -49,6 +49,26 @@ fn a_leader_with_no_ledger_makes_way_for_slow_followers() {
         world.inject(Fault::LedgerCut { node: leader })?;
         keep_busy(&mut world, leader, 30)?;
         assert!(world.leader_of(GROUP).is_some_and(|it| it != leader));
+        Ok(())
+    });
+}
+
+/// A request for votes that leaves a slow disk late deposes whoever has won meanwhile.
+#[test]
+fn slow_followers_do_not_keep_deposing_a_quick_node() {
+    assert_script_catches("time-elections-without-the-disk", || {
+        for sync_ms in [400, 600, 900, 1_300, 2_000] {
+            let (mut world, leader, followers) = grouped(setup())?;
+            for node in followers {
+                let node = &mut world.nodes[node];
+                (node.sync_us, node.has_steady_syncs) = (Some(sync_ms * 1_000), true);
+            }
+            world.inject(Fault::LedgerCut { node: leader })?;
+            keep_busy(&mut world, followers[0], 40)?;
+            let group = world.status_of(leader)?.group.expect("it is one");
+            assert!(group.term < 10, "{sync_ms} ms: {group:?}");
+            assert!(world.leader_of(GROUP).is_some_and(|it| it != leader), "{sync_ms} ms");
+        }
         Ok(())
     });
 }
@@ -142,7 +162,9 @@ fn suffer(world: &mut World) -> Verdict {
     let (before, payment) = (world.saved(), world.payment());
     world.send_transfer(0, &payment);
     let blocks = 300 * SECOND / world.setup.block_us();
-    assert!(world.run_until(blocks, |it| it.saved() > before)?, "nothing more was saved");
+    if !world.run_until(blocks, |it| it.saved() > before)? {
+        return Err(Violation { promise: Promise::Progress, what: "nothing more was saved".into() });
+    }
     for node in &mut world.nodes {
         (node.sync_us, node.breaks_links_above) = (None, None);
     }
@@ -150,20 +172,12 @@ fn suffer(world: &mut World) -> Verdict {
     world.heal_and_finish()
 }
 
-/// A follower's disk hangs just while it is offered the lead.
-const SEED_OF_A_SPENT_TURN: u64 = 135;
-
 #[test]
-#[should_panic(expected = "known issue: a failed hand-over uses up its heir's turn")]
-fn a_leader_whose_links_break_tries_again_an_heir_that_was_hung() {
-    let mut world = World::funded(setup(), SEED_OF_A_SPENT_TURN).expect("no fault has come yet");
-    let ran = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| suffer(&mut world)));
-    let is_stalled =
-        ran.as_ref().is_err_and(|it| it.downcast_ref() == Some(&"nothing more was saved"));
-    assert!(!is_stalled, "known issue: a failed hand-over uses up its heir's turn");
-    ran.unwrap().unwrap();
+fn a_leader_whose_links_break_tries_again_an_heir_that_was_hung() -> Verdict {
+    suffer(&mut World::funded(setup(), 135)?)
 }
 
+/// For a longer search, set `HEADWATER_SIM_SEEDS` to a range such as `150..5150`.
 #[test]
 fn groups_save_again_after_any_mix_of_slow_disks_and_breaking_links() {
     let simulate = |seed| {
@@ -171,6 +185,8 @@ fn groups_save_again_after_any_mix_of_slow_disks_and_breaking_links() {
         let verdict = suffer(&mut world);
         Outcome { verdict, fingerprint: world.fingerprint(), paths: world.paths }
     };
-    let found = sweep_with(simulate, (0..150).filter(|it| *it != SEED_OF_A_SPENT_TURN), None, 5);
+    let seeds = std::env::var("HEADWATER_SIM_SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").expect("it is a range");
+    let found = sweep_with(simulate, first.parse().unwrap()..end.parse().unwrap(), None, 5);
     assert!(found.failures.is_empty(), "{:?}", found.failures);
 }
