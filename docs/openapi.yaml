@@ -339,6 +339,7 @@ paths:
     get:
       operationId: deposit
       summary: Follow a deposit
+      description: A node that is out of touch with its group answers `not_ready` if the group may have credited it.
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/id"

@@ -37,6 +37,14 @@ async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<D
         {
             (DepositStage::Credited, true)
         }
+        // Its group may have gone on without it, and a caller would ask here for ever.
+        DepositState::Absorbed { .. }
+            if found.is_final && super::status::node_status(&app).await?.is_out_of_touch() =>
+        {
+            let why = "this node is out of touch with its group, which may have credited that \
+                       deposit: ask another node";
+            return Err(Problem::new(ErrorCode::NotReady, why));
+        }
         DepositState::Absorbed { .. } => (DepositStage::Absorbed, false),
         DepositState::Open | DepositState::Dropped => (DepositStage::Locked, false),
         DepositState::Recovered | DepositState::Refunded { .. } => {

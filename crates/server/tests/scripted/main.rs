@@ -12,6 +12,7 @@ mod refusing;
 mod returned_offers;
 mod rig;
 mod sharing;
+mod stale_deposits;
 mod submitting;
 mod useless_replies;
 mod withdrawals;

@@ -131,7 +131,7 @@ async fn missing_snapshots_are_counted_rightly_while_the_disk_cannot_be_measured
     }
 }
 
-fn new_member(head: &TestHead) -> Member {
+pub fn new_member(head: &TestHead) -> Member {
     let (head_key, fuel_key) = (head.members[0].head.clone(), head.members[0].fuel.clone());
     let incarnation = Incarnation::new(head.id, 1, 1, &head_key);
     let (manifest, tuning) = (head.manifest.clone(), Default::default());

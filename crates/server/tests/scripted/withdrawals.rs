@@ -1,18 +1,16 @@
 //! Which withdrawals a member calls paid.
 
-use headwater_format::{Asset, Body, Entry, Operation, Round, RoundInputs, RoundResults};
+use headwater_format::{Asset, Body, Entry, Operation, Round, RoundInputs, RoundResults, TransferId};
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_http::Scope;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
-use headwater_ledger_net::{BY_HAND_BLOCK_MS, LedgerClient, LedgerServer, ServerOptions};
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, LedgerAdmin, LedgerClient, LedgerServer, ServerOptions};
 use headwater_server::Call;
 use headwater_store::Record;
 
 use crate::rig::Rig;
 
-/// What a member says of withdrawal 0, which it has saved for `payee`. Its best certificate is a later
-/// one, by which the ledger has paid that withdrawal to payee 0.
-async fn is_called_paid(payee: u64) -> bool {
+pub async fn ledger_by_hand() -> (tempfile::TempDir, LedgerClient, LedgerAdmin) {
     let folder = tempfile::tempdir().unwrap();
     let mut options = ServerOptions::new(folder.path());
     (options.id, options.config.block_ms) = (Some(LEDGER_ID), BY_HAND_BLOCK_MS);
@@ -20,7 +18,10 @@ async fn is_called_paid(payee: u64) -> bool {
     let ledger = LedgerClient::new(&server.url(), None).unwrap();
     let admin = ledger.admin(server.admin_token().clone());
     tokio::spawn(server.run(std::future::pending()));
-    let include = async |operation: Operation| {
+    (folder, ledger, admin)
+}
+
+pub async fn include(ledger: &LedgerClient, admin: &LedgerAdmin, operation: Operation) -> TransferId {
         let payer = testkit::key("payer", 0);
         let grant = Entry::new(
             1 + operation.locked_value().of(Asset::COIN) as u64,
@@ -31,7 +32,13 @@ async fn is_called_paid(payee: u64) -> bool {
         ledger.offer(&transfer).await.unwrap();
         admin.mine(1).await.unwrap();
         transfer.id()
-    };
+}
+
+/// What a member says of withdrawal 0, which it has saved for `payee`. Its best certificate is a later
+/// one, by which the ledger has paid that withdrawal to payee 0.
+async fn is_called_paid(payee: u64) -> bool {
+    let (_folder, ledger, admin) = ledger_by_hand().await;
+    let include = |operation| include(&ledger, &admin, operation);
     let withdraw = |head: &mut TestHead, payee| {
         head.credit(0, 1000);
         head.withdraw(0, Entry::new(5, testkit::address(&testkit::key("payee", payee))));
