@@ -34,6 +34,7 @@ mod periods;
 mod plain_payments;
 mod reconcile;
 mod relay;
+mod resends;
 mod restarts;
 mod reused_keys;
 mod revoked_keys;

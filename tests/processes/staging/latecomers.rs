@@ -1,5 +1,6 @@
 //! No process stays behind in the old release.
 
+use headwater_client::api::Condition;
 use headwater_files::{pretty_json, read_json, read_key};
 use headwater_release::words::{Agreement, Question};
 
@@ -68,4 +69,40 @@ async fn a_program_is_not_taken_back_if_an_earlier_yes_completes_an_agreement() 
     nodes[0].runs(&release).await;
     assert_eq!(taking_back.await.unwrap(), []);
     net.send(0, 1, 1).await;
+}
+
+/// Two releases may speak one protocol, and then nothing shows that a peer has not gone over.
+#[tokio::test]
+async fn a_node_that_is_linked_is_told_too() {
+    let net = Net::funded(spec(2)).await;
+    let (release, nodes) = (headwater_node::release().to_string(), nodes(&net));
+    let head = net.plan().manifests[0].head_id();
+    let question = Question { head, release: release.clone(), nonce: Default::default() };
+    let yes = |it: &Node| question.yes(None, &read_key(&it.folder.join("head.key")).unwrap());
+    let agreement = Agreement { signatures: nodes.iter().map(yes).collect(), question };
+    let path = nodes[0].data().join(AGREEMENT);
+    nodes[0].restart(|| std::fs::write(path, pretty_json(&agreement)).unwrap());
+
+    // This program under a lower version, with the same protocol.
+    let (mut bytes, version) = (std::fs::read(BINARY).unwrap(), env!("CARGO_PKG_VERSION"));
+    let lower = version.replace(|it: char| it.is_ascii_digit(), "0");
+    let places = Vec::from_iter(memchr::memmem::find_iter(&bytes, version));
+    places.into_iter().for_each(|at| bytes[at..][..lower.len()].copy_from_slice(lower.as_bytes()));
+    let (old, settings) = (net.root().join("old"), nodes[1].folder.join("node.toml"));
+    write_program(&old, bytes);
+
+    // It dials nobody, and so asks nobody.
+    nodes[1].process.kill();
+    let (text, peer) =
+        (std::fs::read_to_string(&settings).unwrap(), net.plan().member(member(0)).peer_address());
+    let kept = Vec::from_iter(text.lines().filter(|line| !line.contains(&peer)));
+    std::fs::write(&settings, kept.join("\n")).unwrap();
+    let process = Process::new(&old, vec!["node".into(), settings.into()], net.root().join("log"));
+    process.start().unwrap();
+    let behind = Node { process: &process, ..nodes.into_iter().nth(1).unwrap() };
+    behind.until(|it| it.release != release && it.member.condition == Condition::Saving).await;
+    let mut stage = std::process::Command::new(&old);
+    stage.args(["upgrade", "stage", BINARY]).current_dir(&behind.folder);
+    assert!(stage.status().unwrap().success());
+    behind.runs(&release).await;
 }

@@ -2,6 +2,7 @@
 
 mod agreement;
 pub mod api;
+mod balancers;
 mod batches;
 mod customers;
 mod dead_streams;
