@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -68,3 +69,16 @@ def test_a_request_that_is_still_being_sent_counts_as_slow(monkeypatch):
         with pytest.raises(Unreachable):
             Nodes([url, url], "token", None, 6).request(request, lambda *_: None, misses)
     assert len(misses) > 2
+
+
+def test_a_cut_off_node_that_is_quick_does_not_hide_a_sound_one_that_is_slow():
+    def slowly(_):
+        time.sleep(0.6)
+        return answer("saved", snapshot=7)
+
+    with (
+        node(slowly) as sound,
+        node(lambda _: answer("unknown")) as cut_off,
+        Client([sound, cut_off], "token") as client,
+    ):
+        assert client.deliver(TRANSFER, 30) == Saved(TRANSFER.id, 7)

@@ -195,10 +195,11 @@ export class Client {
    */
   async deliver(transfer: Transfer, { timeoutMs = 60_000 } = {}): Promise<Delivery> {
     const deadline = performance.now() + timeoutMs;
-    const firstWaitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
+    let firstWaitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
     for (let [failures, waitMs] = [0, firstWaitMs]; ; failures++) {
       const began = performance.now();
-      const last = await this.#submit(transfer, { waitMs, deadline }).catch(ownError);
+      const misses: HeadwaterError[] = [];
+      const last = await this.#submit(transfer, { waitMs, deadline, misses }).catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;
@@ -212,6 +213,8 @@ export class Client {
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
+      // The node that was given up may be only slow, and the only one that can save.
+      if (misses.length > 0) firstWaitMs = Math.min(2 * firstWaitMs, LONG_POLL_MS);
       if (!(last instanceof HeadwaterError) && last.outcome === "pending") {
         waitMs = Math.min(2 * waitMs, LONG_POLL_MS);
       } else {

@@ -184,3 +184,11 @@ test("two calls that leave one node do not go round to it again", async (context
   await Promise.all([ask(), ask()]);
   assert.equal((await ask()).caught_up, true);
 });
+
+test("a cut-off node that is quick does not hide a sound one that is slow", async (context) => {
+  const slowly = (response) => setTimeout(answer("saved", { snapshot: 7 }), 600, response);
+  const sound = await scripted(context, Array(99).fill(slowly));
+  const cutOff = await scripted(context, Array(99).fill(answer("unknown")));
+  const client = new Client([sound.url, cutOff.url], "token");
+  assert.equal((await client.deliver(transfer, { timeoutMs: 30_000 })).snapshot, 7);
+});

@@ -16,7 +16,9 @@ async fn forward(to: &str) -> Result<(String, watch::Sender<Option<String>>)> {
     let (address, (sender, target)) = (listener.local_addr()?, watch::channel(Some(to.to_owned())));
     tokio::spawn(async move {
         while let Ok((mut near, _)) = listener.accept().await {
-            let (Some(to), mut target) = (target.borrow().clone(), target.clone()) else { continue };
+            let (Some(to), mut target) = (target.borrow().clone(), target.clone()) else {
+                continue;
+            };
             tokio::spawn(async move {
                 let Ok(mut far) = TcpStream::connect(to).await else { return };
                 tokio::select! {

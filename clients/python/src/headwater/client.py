@@ -208,8 +208,9 @@ class Client(Connected):
             began = time.monotonic()
             last: Answer | HeadwaterError
             least_pause_s = 0.0
+            misses: list[HeadwaterError] = []
             try:
-                last = self._submit(transfer, wait_ms, deadline, [])
+                last = self._submit(transfer, wait_ms, deadline, misses)
             except HeadwaterError as error:
                 last, can_retry = error, error.is_transient
             else:
@@ -223,13 +224,16 @@ class Client(Connected):
             pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
-            time.sleep(pause_s)
+            if misses:
+                # The node that was given up may be only slow, and the only one that can save.
+                first_wait_ms = min(2 * first_wait_ms, _LONG_POLL_MS)
             if isinstance(last, Answer) and last.outcome == "pending":
                 wait_ms = min(2 * wait_ms, _LONG_POLL_MS)
             else:
                 # This node may be cut off. The next may be frozen, so its wait is short.
                 self._nodes.move_on()
                 wait_ms = first_wait_ms
+            time.sleep(pause_s)
 
     def payments(
         self,

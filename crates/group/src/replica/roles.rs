@@ -261,7 +261,8 @@ impl Replica {
             }
         };
         self.mates.id(seat).into_iter().for_each(|it| self.tell(GroupNews::TurnTaken(name(it))));
-        self.handover.owed_turn = self.mates.id(seat).map(|it| OwedTurn { seat, name: name(it), terms: 0 });
+        self.handover.owed_turn =
+            self.mates.id(seat).map(|it| OwedTurn { seat, name: name(it), terms: 0 });
         self.hand_over(seat, why);
         // The heir must get the record of its turn, and no entry follows the word to take over.
         self.poll_member();

@@ -1,11 +1,11 @@
 //! A node that is cut off from its group cannot tell that a deposit is not credited yet.
 
 use headwater_client::api::{DepositStage, ErrorCode};
+use headwater_format::{Round, RoundInputs, RoundResults};
 use headwater_head::{GroupStatus, NodeRole, Reply};
 use headwater_http::Scope;
 use headwater_server::Call;
 use headwater_store::Record;
-use headwater_format::{Round, RoundInputs, RoundResults};
 
 use crate::outages::new_member;
 use crate::rig::Rig;

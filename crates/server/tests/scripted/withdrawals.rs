@@ -1,10 +1,14 @@
 //! Which withdrawals a member calls paid.
 
-use headwater_format::{Asset, Body, Entry, Operation, Round, RoundInputs, RoundResults, TransferId};
+use headwater_format::{
+    Asset, Body, Entry, Operation, Round, RoundInputs, RoundResults, TransferId,
+};
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_http::Scope;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
-use headwater_ledger_net::{BY_HAND_BLOCK_MS, LedgerAdmin, LedgerClient, LedgerServer, ServerOptions};
+use headwater_ledger_net::{
+    BY_HAND_BLOCK_MS, LedgerAdmin, LedgerClient, LedgerServer, ServerOptions,
+};
 use headwater_server::Call;
 use headwater_store::Record;
 
@@ -21,17 +25,19 @@ pub async fn ledger_by_hand() -> (tempfile::TempDir, LedgerClient, LedgerAdmin) 
     (folder, ledger, admin)
 }
 
-pub async fn include(ledger: &LedgerClient, admin: &LedgerAdmin, operation: Operation) -> TransferId {
-        let payer = testkit::key("payer", 0);
-        let grant = Entry::new(
-            1 + operation.locked_value().of(Asset::COIN) as u64,
-            testkit::address(&payer),
-        );
-        let body = Body::new(admin.faucet(&[grant]).await.unwrap(), Vec::new());
-        let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
-        ledger.offer(&transfer).await.unwrap();
-        admin.mine(1).await.unwrap();
-        transfer.id()
+pub async fn include(
+    ledger: &LedgerClient,
+    admin: &LedgerAdmin,
+    operation: Operation,
+) -> TransferId {
+    let payer = testkit::key("payer", 0);
+    let grant =
+        Entry::new(1 + operation.locked_value().of(Asset::COIN) as u64, testkit::address(&payer));
+    let body = Body::new(admin.faucet(&[grant]).await.unwrap(), Vec::new());
+    let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
+    ledger.offer(&transfer).await.unwrap();
+    admin.mine(1).await.unwrap();
+    transfer.id()
 }
 
 /// What a member says of withdrawal 0, which it has saved for `payee`. Its best certificate is a later

@@ -163,7 +163,10 @@ fn suffer(world: &mut World) -> Verdict {
     world.send_transfer(0, &payment);
     let blocks = 300 * SECOND / world.setup.block_us();
     if !world.run_until(blocks, |it| it.saved() > before)? {
-        return Err(Violation { promise: Promise::Progress, what: "nothing more was saved".into() });
+        return Err(Violation {
+            promise: Promise::Progress,
+            what: "nothing more was saved".into(),
+        });
     }
     for node in &mut world.nodes {
         (node.sync_us, node.breaks_links_above) = (None, None);
