@@ -178,8 +178,8 @@ async fn a_cache_that_is_lost_before_the_adoption_pays_no_old_id_again() {
     assert_eq!(send_dated(&wallet, "new", Some(Time::now())).await["status"], "saved");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_since_of_the_old_head_lets_no_member_hide_income_in_the_next() {
+/// The next head's feed at a member that hides its one payment. `change` gets the wallet's folder.
+async fn feed_with_an_old_since(change: impl FnOnce(&Path)) -> Vec<Value> {
     let (firm, mut config, _) = firm_of_two_heads().await;
     let since = firm.net.pay(NEXT, Output::new(1, firm.payee)).await.unwrap();
     settle(&firm).await;
@@ -190,6 +190,20 @@ async fn a_since_of_the_old_head_lets_no_member_hide_income_in_the_next() {
     let liar = Liar::before(firm.net.client(NEXT).unwrap()).await;
     liar.tell(Lie::Hides(0..since));
     config["members"][0]["url"] = json!(liar.url);
+    change(&wallet.home);
     wallet.restart_with(&config).await;
-    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
+    listed(&wallet, &mut "0".into()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_since_of_the_old_head_lets_no_member_hide_income_in_the_next() {
+    assert_eq!(names(&feed_with_an_old_since(|_| {}).await), ["received"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a journal of 0.8.0 honours an old since")]
+async fn an_old_since_hides_no_income_from_a_journal_that_release_0_8_has_made() {
+    let as_of_0_8 = |home: &Path| std::fs::remove_file(home.join("journal/earlier-heads")).unwrap();
+    let items = feed_with_an_old_since(as_of_0_8).await;
+    assert!(items.len() == 1, "known issue: a journal of 0.8.0 honours an old since");
 }
