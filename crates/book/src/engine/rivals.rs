@@ -16,8 +16,12 @@ use crate::*;
 /// The turn of a link that was disowned when it was read.
 pub const DISOWNED_TURN: u64 = u64::MAX;
 
-/// Whether it is in this head, its snapshot, and whether it is at the end of that.
-type Moment = (bool, u64, bool);
+/// Whether it is in this head, and its snapshot. What waits for a book's first adoptions comes at the
+/// end of theirs: adopted books in their order, and then the book's own links.
+type Moment = (bool, u64, Option<u64>);
+
+/// Stands for the snapshot in which a book's adoptions will be complete, if they never were.
+const NEVER: u64 = u64::MAX;
 
 impl<R: Rows> Engine<R> {
     /// Endings are not always read in order. Payments that give way stay among the rivals.
@@ -91,7 +95,10 @@ impl<R: Rows> Engine<R> {
     }
 
     fn came_before_link(&self, rival: &Record, link: &Record) -> bool {
-        match (self.counts_from(rival), self.counts_from(link)) {
+        // A wallet may stop an id before its adoptions, but not one that has ended in what it adopts.
+        let waits = !link.is_stopped()
+            || (rival.is_older_than(link) && !mutant("wallet-believes-an-early-stop"));
+        match (self.counts_from(rival, !rival.is_stopped()), self.counts_from(link, waits)) {
             _ if !matches!(link.origin, Origin::Link { .. }) => false,
             _ if mutant("wallet-believes-links-before-an-adoption") => false,
             _ if mutant("wallet-orders-books-by-adoption") => false,
@@ -101,13 +108,19 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// When it came to be in a source of the firm's.
-    fn counts_from(&self, record: &Record) -> Option<Moment> {
+    /// When it came to be in a source of the firm's. If it `waits`, that source's adoptions come first.
+    fn counts_from(&self, record: &Record, waits: bool) -> Option<Moment> {
         let source = self.source_of(record)?;
-        if self.is_firms(source) {
-            let spot =
-                if record.is_stopped() { None } else { self.completion_after(source, record.spot) };
-            return Some((record.head.is_none(), spot.or(record.snapshot)?, spot.is_some()));
+        let completion = self.completion_after(source, record.spot).filter(|_| waits);
+        // A book that was closed before then has only a thief's endings.
+        if self.is_firms(source)
+            && (completion != Some(NEVER) || self.sources[source].intakes.is_empty())
+        {
+            return Some((
+                record.head.is_none(),
+                completion.or(record.snapshot)?,
+                completion.and(Some(u64::MAX)),
+            ));
         }
         let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
         let mut unseen = vec![(source, record.spot.snapshot)];
@@ -117,7 +130,17 @@ impl<R: Rows> Engine<R> {
             for (by, intake) in all.filter(|it| snapshot <= it.1.through) {
                 let book = Source::Book(*by);
                 if self.is_firms(book) {
-                    moments.push((by.head == self.head(), intake.spot.snapshot, false));
+                    let waits = matches!(source, Source::Book(_))
+                        && !mutant("wallet-believes-an-early-adoption");
+                    let (own, completion) = (
+                        intake.spot.snapshot,
+                        self.completion_after(book, intake.spot).filter(|_| waits),
+                    );
+                    moments.push((
+                        by.head == self.head(),
+                        completion.unwrap_or(own),
+                        completion.and(Some(own)),
+                    ));
                 } else if seen.insert(book) {
                     unseen.push((book, intake.spot.snapshot));
                 }
@@ -131,17 +154,33 @@ impl<R: Rows> Engine<R> {
     /// no wallet pays or cancels before that, so such a link counts only from then.
     fn completion_after(&self, source: Source, link: Spot) -> Option<u64> {
         let Source::Book(book) = source else { return None };
-        let has_memos =
-            |adopted| self.sources.is_reached(Source::Memos(book), |it, _| it == adopted, |_| true);
+        let Progress { whole, gone_until_ms, .. } = &self.sources[source];
+        // A book with a gap may have adopted them there.
+        let may_have_memos = |(it, progress): &(Source, &Progress)| match it {
+            Source::Book(other) => other.head == book.head && progress.gone_until_ms.is_some(),
+            _ => *it == Source::Memos(book),
+        };
+        let ends = Vec::from_iter(self.sources.iter().filter(may_have_memos).map(|it| it.0));
+        let is_it = |adopted: Source| {
+            adopted != source
+                && (self.is_firms(adopted) || !mutant("wallet-misses-a-completion"))
+                && ends
+                    .iter()
+                    .any(|end| self.sources.is_reached(*end, |it, _| it == adopted, |_| true))
+        };
         let intakes = self
             .sources
             .iter()
-            .filter_map(|(it, progress)| Some((it, progress.intakes.get(&book)?)));
-        let is_it = |it: Source| {
-            it == Source::Memos(book) || (it != source && self.is_firms(it) && has_memos(it))
-        };
-        let spot = intakes.filter(|it| is_it(it.0)).map(|it| it.1.spot).min()?;
-        (self.sources[source].whole.is_none() && link < spot).then_some(spot.snapshot)
+            .filter(|it| it.1.intakes.contains_key(&book) && is_it(it.0))
+            .flat_map(|(_, it)| {
+                let earlier = it.earlier_intakes.iter().filter(|it| it.0 == book).map(|it| it.1);
+                earlier.chain([it.intakes[&book]])
+            });
+        match intakes.map(|it| it.spot).min() {
+            Some(spot) => (whole.is_none() && link < spot).then_some(spot.snapshot),
+            None if mutant("wallet-believes-an-unfinished-book") => None,
+            None => gone_until_ms.is_none().then_some(NEVER),
+        }
     }
 
     /// Whether one wallet had both sources, and so would not have paid after that rival.

@@ -247,16 +247,17 @@ impl Proofs for Actor<'_, '_> {
     }
 
     async fn newest_header(&self) -> Result<Header> {
-        Ok(self.head.rounds[self.view.newest as usize].applied.header.clone())
+        let snapshot = self.view.newest / if self.view.lies { 2 } else { 1 };
+        Ok(self.head.rounds[snapshot as usize].applied.header.clone())
     }
 
     async fn latest_header(&self) -> Result<Header> {
-        self.newest_header().await
+        Ok(self.head.rounds[self.view.newest as usize].applied.header.clone())
     }
 
     async fn header_with_paid(&self, snapshot: u64) -> Result<(Header, u64)> {
         let header = match snapshot == self.view.newest {
-            true => self.newest_header().await?,
+            true => self.latest_header().await?,
             false => self.round(snapshot)?.applied.header.clone(),
         };
         let paid = if self.scene.is_ledger_down { 0 } else { self.head.paid_in_order() };

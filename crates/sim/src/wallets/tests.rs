@@ -2,6 +2,7 @@
 
 mod adopters;
 mod crowds;
+mod early_links;
 mod endings;
 mod firsts;
 mod funds;

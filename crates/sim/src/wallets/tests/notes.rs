@@ -169,6 +169,7 @@ fn a_status_that_was_told_stays_when_a_book_with_an_older_ending_is_joined() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
         world.invoice("rent", 5);
+        world.name_heir(world.address(SIDE), world.address(SIDE), None)?;
         world.link_as_thief(
             world.address(SIDE),
             Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle),

@@ -45,13 +45,11 @@ fn a_stopped_id_stays_so_when_a_thief_pays_it_in_a_new_book_that_has_adopted_not
 }
 
 #[test]
-fn a_liar_has_no_id_paid_again_by_leaving_out_links_or_dating_a_gap_too_early() {
+fn a_liar_has_no_id_paid_again_by_leaving_out_links() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
         world.serve(0)?;
         let ids = ["water", "rent", "power", "wages"];
-        (0..8).try_for_each(|_| world.run_round(&[]).map(drop))?;
-        world.wait(1)?;
         for id in ids {
             world.invoice(id, 5);
             assert!(is_saved(&world.pay(0, id, MAIN)?));
@@ -72,6 +70,24 @@ fn a_liar_has_no_id_paid_again_by_leaving_out_links_or_dating_a_gap_too_early() 
     for rule in ["wallet-takes-any-links", "wallet-believes-where-a-gap-ends"] {
         assert_needs(rule, Promise::W1, story, is_too_old);
     }
+}
+
+#[test]
+fn nor_by_dating_memos_that_are_gone_too_early() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        (0..8).try_for_each(|_| world.run_round(&[]).map(drop))?;
+        world.wait(1)?;
+        world.pay_as_before("rent", MAIN)?;
+        world.lose_history();
+        world.upgrade()?;
+        world.wallets[0].is_lied_to = true;
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        world.wait(5)?;
+        world.wallets[0].is_lied_to = false;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-dates-a-gap-by-any-header", Promise::W1, story, is_too_old);
 }
 
 #[test]

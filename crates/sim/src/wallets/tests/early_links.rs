@@ -1,0 +1,102 @@
+//! What a thief links before a book's first adoptions are complete comes after all that they adopt.
+
+use super::*;
+use crate::wallets::world::key;
+
+impl World {
+    fn scope(&self, account: Address) -> Scope {
+        Scope { head: self.head.id, account }
+    }
+
+    fn link_as_stranger(&mut self, role: &'static str, note: Note) -> Verdict {
+        let book = outsider(role);
+        let (link, last) = (Link::new(book, book, note.bytes()), self.head.record(book).last);
+        let body = link.into_body(self.head.id, last, Vec::new(), Vec::new());
+        self.run_now(&witnessed(body, [key(role, 0).public()])).map(|is_saved| assert!(is_saved))
+    }
+
+    fn adopt_as_thief(&mut self, account: usize, role: &'static str) -> Verdict {
+        let note = Note::Book { of: self.scope(outsider(role)), last: None };
+        self.link_as_thief(self.address(account), note)
+    }
+
+    /// Only the book tells this command of the side account.
+    fn look_by_command(&mut self, id: &str) -> Verdict<Reply> {
+        self.serve(0)?;
+        self.start(1, Role::Command, vec![account(MAIN)]);
+        self.wait(2)?;
+        self.look(1, id)
+    }
+}
+
+#[test]
+fn a_payment_stands_although_its_book_had_adopted_through_a_thiefs() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        let old_book = Note::Book { of: world.scope(world.address(MAIN)), last: None };
+        world.link_as_stranger("thief", old_book)?;
+        world.adopt_as_thief(SIDE, "thief")?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.link_as_stranger("planter", Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
+        world.adopt_as_thief(SIDE, "planter")?;
+        world.link_as_thief(world.address(SIDE), old_book)?;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-misses-a-completion", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_stop_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.signers.push(account(2));
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        world.link_as_thief(
+            world.address(MAIN),
+            Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped),
+        )?;
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        world.pay_as_ordered(&[owner()], world.address(SIDE), "rent")?;
+        world.bind_to_one_book(true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs(
+        "wallet-believes-an-unfinished-book",
+        Promise::W2,
+        story,
+        has_ended(Unpaid::Stopped),
+    );
+}
+
+#[test]
+fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() {
+    for (rule, promise) in [
+        ("wallet-believes-an-early-stop", Promise::W3),
+        ("wallet-believes-an-early-adoption", Promise::W2),
+    ] {
+        let story = |seed| {
+            let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
+            world.pay_as_before("rent", SIDE)?;
+            world.upgrade()?;
+            if promise == Promise::W2 {
+                world.link_as_stranger("planter", Note::Paid(rent))?;
+                world.adopt_as_thief(MAIN, "planter")?;
+            } else {
+                world.link_as_thief(world.address(MAIN), Note::Unpaid(rent, Unpaid::Stopped))?;
+            }
+            // What the book adopts after an ending no longer has the first turn.
+            world.link_as_thief(world.address(MAIN), Note::Paid(IdHash::of("loot")))?;
+            world.look_by_command("rent")
+        };
+        assert_needs(rule, promise, story, is_saved);
+    }
+}
