@@ -12,4 +12,4 @@
 
 **Cost:** `--follow` needs its head named. A limited token needs `--ledger` or `--own-member`.
 
-**Test:** `a_withdrawal_is_not_final_on_a_members_word`.
+**Test:** `a_withdrawal_is_not_final_on_a_members_word`. Expected to fail: `an_earlier_like_withdrawal_does_not_make_a_limited_tokens_final`.

@@ -53,11 +53,10 @@ async fn one_member_cannot_end_a_period_before_its_last_payment() {
     let liar = relay(honest, move |path, _, said| match path {
         "/v1/status" => said["saved"] = old["snapshot"].clone(),
         "/v1/horizon" => {
-            let own = said["words"][0].take();
             said.clone_from(&old);
             said["complete_until_ms"] = json!(Time::now().0);
             for word in said["words"].as_array_mut().into_iter().flatten() {
-                word["time_ms"] = own["time_ms"].clone();
+                word["time_ms"] = json!(Time::now().0);
             }
         }
         _ => {}
@@ -95,4 +94,22 @@ async fn a_withdrawal_is_not_final_on_a_members_word() {
         let command = format!("{command} --url {honest} --token-file {token} {ledger}");
         assert_eq!(run(&folder, &command)["withdrawal"]["final"], true, "{command}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a like withdrawal passes for a limited token's")]
+async fn an_earlier_like_withdrawal_does_not_make_a_limited_tokens_final() {
+    let net = Net::funded(spec(2)).await;
+    let (folder, honest) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let withdraw = format!("withdraw 5 --key funds.key --ledger {}", net.plan().ledger_url());
+    run(&folder, &at(&honest, &withdraw));
+    net.ledger_admin().unwrap().set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
+    let liar = relay(honest, |_, _, said| {
+        let items = said.get_mut("payments").and_then(|it| it.as_array_mut()).into_iter().flatten();
+        items.filter(|it| it["kind"] == "withdrawal").for_each(|it| it["number"] = json!(0));
+    });
+    let again = format!("{withdraw} --no-wait --url {} --token-file new.token", liar.await);
+    let said = run(&folder, &again);
+    assert!(said["final"] == false, "known issue: a like withdrawal passes for a limited token's");
 }
