@@ -10,7 +10,7 @@
 
 **Other options and wrong guesses:** Refunding to the account when a fresh header proves its key would make the address depend on how busy the head is. The outside checker relied on the one body, so `rekey` prints its nonce.
 
-That first fix left `send`, whose file may have been used long ago, and which has no key. It now sets a nonce as the key of a public account, and takes the account's record only from that snapshot or a later one. A header's date would not do, as an idle head has no new header, and the sender's clock may be wrong. A new account for each nonce would use up the head's records. Anyone can race that nonce, which only delays the proof.
+That first fix left `send`, whose file may have been used long ago, and which has no key. It now sets a nonce as the key of a public account, and takes the account's record only from that snapshot or a later one. A header's date would not do, as an idle head has no new header, and the sender's clock may be wrong. A new account for each nonce would use up the head's records. Anyone can race that nonce, which only delays the proof. A model tester found that limited tokens which lost that race hung, as the answer was masked like one about another account. It no longer is: `a_limited_token_is_told_that_another_nonce_came_first`.
 
 **Cost:** Each run counts as a change, and so voids a change that was signed in advance.
 

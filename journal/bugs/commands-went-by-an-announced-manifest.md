@@ -8,8 +8,8 @@
 
 **Fix:** It gets the one that the ledger or the member's certificate shows in force.
 
-**Other options and wrong guesses:** The ledger's word alone is behind just after a turn. Wallets and watchtowers keep one `KnownManifest` all their lives, and so never made this copy.
+**Other options and wrong guesses:** The ledger's word alone is behind just after a turn. The first fix asked for a kit, and a model tester found that limited tokens then missed the turn. They now go by the proof of a record. Wallets and watchtowers keep one `KnownManifest` all their lives, and so never made this copy.
 
 **Cost:** One more request while an amendment is announced.
 
-**Test:** `commands_go_by_the_manifest_that_is_in_force`.
+**Tests:** `a_limited_token_changes_a_key_after_a_turn_that_the_ledger_has_not_seen`, `commands_go_by_the_manifest_that_is_in_force`.

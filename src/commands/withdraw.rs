@@ -120,21 +120,15 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         if args.payer.own_member && !args.payer.has_id() {
             return by_feed().await;
         }
-        let mut progress = match follow_proven(&member, (snapshot, payment.id()), args.no_wait, out)
-            .await
-        {
-            Err(error) if is_forbidden(&error) => {
-                let progress = by_feed().await?;
-                let ids = [EntryId::of_withdrawal(member.verifier.head(), progress.number)];
-                let is_paid = async || {
-                    ensure!(member.verifier.has_ledger(), NEEDS_LEDGER);
-                    let paid = member.verifier.ledger()?.paid_withdrawals(&ids).await?;
-                    Ok(paid.iter().flatten().any(|it| it.pays_out(&payment.order.output.entry())))
-                };
-                once_proven(progress, args.no_wait, is_paid).await?
-            }
-            proven => proven?,
-        };
+        let mut progress =
+            match follow_proven(&member, (snapshot, payment.id()), args.no_wait, out).await {
+                Err(error) if is_forbidden(&error) => {
+                    let progress = by_feed().await?;
+                    let saved = (snapshot, payment.order.output.entry());
+                    proven_by_the_ledger(&member, saved, progress, args.no_wait).await?
+                }
+                proven => proven?,
+            };
         progress.entry =
             EntryId::of_listed(member.verifier.head(), progress.number, payment.place.unwrap_or(0));
         Ok(progress)
@@ -163,6 +157,28 @@ async fn follow_proven(
     let progress = follow(client, withdrawal.number, no_wait, out).await?;
     once_proven(progress, no_wait, async || verifier.shows_paid(client, &mut withdrawal).await)
         .await
+}
+
+/// Without its round, the withdrawal's number is the member's word, and may be a like one's. So it
+/// is final only once all are that a header at or after its `snapshot` counts.
+async fn proven_by_the_ledger(
+    Member { verifier, .. }: &Member,
+    (snapshot, order): (u64, format::Entry),
+    progress: WithdrawalProgress,
+    no_wait: bool,
+) -> Result<WithdrawalProgress> {
+    let (ids, mut count) = ([EntryId::of_withdrawal(verifier.head(), progress.number)], None);
+    let is_paid = async || {
+        let ledger = verifier.ledger().ok().context(NEEDS_LEDGER)?;
+        let head = ledger.head(verifier.head()).await?;
+        let Some(head) = head.filter(|it| it.certificate.number() >= snapshot) else {
+            return Ok(false);
+        };
+        let count = *count.get_or_insert(head.certificate.header.withdrawals.count);
+        let paid = ledger.paid_withdrawals(&ids).await?;
+        Ok(count <= head.final_withdrawals && paid.iter().flatten().any(|it| it.pays_out(&order)))
+    };
+    once_proven(progress, no_wait, is_paid).await
 }
 
 async fn follow_number(

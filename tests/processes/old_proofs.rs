@@ -1,6 +1,6 @@
 //! A member shows commands a past that once was true, or an end that has not come.
 
-use headwater_format::{Address, SecretKey};
+use headwater_format::{Address, Answer, Rejection, Rekey, SecretKey, encode};
 use headwater_ledger_net::BY_HAND_BLOCK_MS;
 use headwater_wallet::Time;
 use serde_json::json;
@@ -97,8 +97,8 @@ async fn a_withdrawal_is_not_final_on_a_members_word() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a like withdrawal passes for a limited token's")]
-async fn an_earlier_like_withdrawal_does_not_make_a_limited_tokens_final() {
+#[should_panic(expected = "known issue: a like withdrawal's number is shown")]
+async fn an_earlier_like_withdrawal_does_not_pass_for_a_limited_tokens() {
     let net = Net::funded(spec(2)).await;
     let (folder, honest) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
     let withdraw = format!("withdraw 5 --key funds.key --ledger {}", net.plan().ledger_url());
@@ -111,5 +111,23 @@ async fn an_earlier_like_withdrawal_does_not_make_a_limited_tokens_final() {
     });
     let again = format!("{withdraw} --no-wait --url {} --token-file new.token", liar.await);
     let said = run(&folder, &again);
-    assert!(said["final"] == false, "known issue: a like withdrawal passes for a limited token's");
+    assert_eq!(said["final"], false);
+    assert!(said["withdrawal"]["number"] == 1, "known issue: a like withdrawal's number is shown");
+}
+
+#[tokio::test]
+async fn a_limited_token_is_told_that_another_nonce_came_first() {
+    let net = Net::funded(spec(2)).await;
+    let customer =
+        add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
+    let (signer, head) = (SecretKey::of_nonce_account(), net.plan().manifests[0].head_id());
+    let set_nonce = async || {
+        let (account, key) = (Address::owner_only(signer.public()), SecretKey::generate().public());
+        let transfer =
+            Rekey { account, key: Some(key), book: None }.into_body(head, 0).sign([&signer]);
+        let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(60);
+        (transfer.id(), customer.deliver(&encode(&transfer), deadline).await.unwrap())
+    };
+    let (by, _) = set_nonce().await;
+    assert_eq!(set_nonce().await.1, Answer::Rejected(Rejection::Spent { by }));
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use axum::extract::{MatchedPath, Request};
 use axum::{Extension, RequestExt, middleware::Next, response::Response};
 use headwater_api::NodeStatus;
-use headwater_format::{Address, HeadAddress, PublicKey, SecretKey, Transfer, decode};
+use headwater_format::{Address, Body, HeadAddress, PublicKey, SecretKey, Transfer, decode};
 
 use crate::access::Grant;
 use crate::app::App;
@@ -82,9 +82,7 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
     let Some(accounts) = grant.accounts() else { return Ok(None) };
     let listed: Arc<[Address]> = accounts.iter().copied().collect();
     let Ok(Transfer { body, witnesses }) = decode(transfer) else { return Ok(Some(listed)) };
-    let sets_nonce =
-        body.rekey().is_some_and(|it| it.account == *NONCE_ACCOUNT && it.book.is_none());
-    if sets_nonce {
+    if sets_nonce(&body) {
         return Ok(Some([*NONCE_ACCOUNT].into()));
     }
     let mut named = body.chained_account().into_iter().chain(body.link().map(|link| link.from));
@@ -106,6 +104,10 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
         app.set_keys.all().insert(*address, key);
     }
     if strangers.is_empty() { Ok(Some(listed)) } else { Err(Problem::beyond_accounts()) }
+}
+
+fn sets_nonce(body: &Body) -> bool {
+    body.rekey().is_some_and(|it| it.account == *NONCE_ACCOUNT && it.book.is_none())
 }
 
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.

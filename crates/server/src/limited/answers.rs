@@ -131,6 +131,7 @@ async fn saved_transfer(app: &App, grant: &Grant, id: TransferId) -> Result<(Bod
     });
     let found = found.await?.ok_or_else(lacking)?;
     let is_own = names_own(&found.transfer.body, grant)
+        || super::sets_nonce(&found.transfer.body)
         || found.debits.iter().any(|it| grant.covers(&it.address));
     Ok((found.transfer.body, is_own))
 }
