@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use headwater_format::{AppliedRound, Header, Manifest};
+use anyhow::{Context, Result, bail, ensure};
+use headwater_format::{AppliedRound, CheckpointRef, Header, Manifest};
 use headwater_head::load_state;
 use headwater_reconcile::Archive;
 use headwater_state::{Pages, State};
@@ -18,16 +18,9 @@ pub fn rebuild(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Pages> {
-    let mut pages = start(manifest, last, data)?;
-    let next = pages.header().number + 1;
-    if let Some(archive) = archive.filter(|_| next <= last.number)
-        && archive.snapshots().is_none_or(|all| *all.start() > next)
-        && let Some(state) = stored_checkpoint::newest_in(archive.folder(), manifest, last.number)
-            .context("cannot use the archive")?
-    {
-        pages = Pages::from(state);
-    }
-    reach(manifest, last, (pages, archive), |it| it.other_owners == last.other_owners)
+    let Reached { pages, .. } = reach(manifest, last, data, archive)?;
+    ensure!(pages.header().other_owners == last.other_owners, falls_short(&pages, last));
+    Ok(pages)
 }
 
 /// As far as the data goes. That has each list of withdrawals up to there which is still unpaid.
@@ -37,8 +30,7 @@ pub fn newest(
     archive: Option<&Archive>,
 ) -> Result<Pages> {
     let beyond_all = Header { number: u64::MAX, ..Header::first(manifest.first()) };
-    let pages = start(manifest, &beyond_all, data)?;
-    reach(manifest, &beyond_all, (pages, archive), |_| true)
+    Ok(reach(manifest, &beyond_all, data, archive)?.pages)
 }
 
 /// Every entry and record under `last`, for reading only.
@@ -48,39 +40,46 @@ pub fn final_state(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<State> {
-    let pages = start(manifest, last, data)?;
-    let pages = reach(manifest, last, (pages, archive), |it| it == last)?;
+    let Reached { pages, unproven } = reach(manifest, last, data, archive)?;
+    ensure!(pages.header() == last, falls_short(&pages, last));
+    // A header has each owner's total, but not how its accounts share that.
+    if let Some(CheckpointRef { number, .. }) = unproven {
+        bail!(
+            "no header up to the settlement vouches for the archive's checkpoint {number}: \
+             try a member's data folder, or another archive"
+        );
+    }
     Ok(pages.into_final_state(manifest, rand::random()))
 }
 
-fn start(manifest: &Manifest, last: &Header, data: Option<&Path>) -> Result<Pages> {
-    match data {
-        Some(folder) => from_data(manifest, last, folder)
-            .with_context(|| format!("cannot use the data folder {}", folder.display())),
-        None => Ok(Pages::from(State::new(manifest, rand::random()))),
-    }
+struct Reached {
+    pages: Pages,
+    /// The archive's checkpoint from which they start, until a header has named it.
+    unproven: Option<CheckpointRef>,
 }
 
 fn reach(
     manifest: &Manifest,
     last: &Header,
-    (mut pages, archive): (Pages, Option<&Archive>),
-    is_enough: impl Fn(&Header) -> bool,
-) -> Result<Pages> {
-    if let Some(archive) = archive {
-        ensure!(
-            archive.manifest().head_id() == manifest.head_id(),
-            "the archive is of another head"
-        );
-        run_archive(&mut pages, last, archive).context("cannot use the archive")?;
-    }
+    data: Option<&Path>,
+    archive: Option<&Archive>,
+) -> Result<Reached> {
+    let pages = match data {
+        Some(folder) => from_data(manifest, last, folder)
+            .with_context(|| format!("cannot use the data folder {}", folder.display()))?,
+        None => Pages::from(State::new(manifest, rand::random())),
+    };
+    let Some(archive) = archive else { return Ok(Reached { pages, unproven: None }) };
+    ensure!(archive.manifest().head_id() == manifest.head_id(), "the archive is of another head");
+    run_archive(manifest, pages, last, archive).context("cannot use the archive")
+}
+
+fn falls_short(pages: &Pages, last: &Header) -> String {
     let (reached, wanted) = (pages.header().number, last.number);
-    ensure!(
-        is_enough(pages.header()),
+    format!(
         "the head settled on snapshot {wanted}, and this data gets only as far as {reached}: \
          try another member's data folder, or a later archive"
-    );
-    Ok(pages)
+    )
 }
 
 /// Gets as near to `last` as the folder allows.
@@ -103,16 +102,30 @@ fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages>
     Ok(pages)
 }
 
-fn run_archive(pages: &mut Pages, last: &Header, archive: &Archive) -> Result<()> {
+fn run_archive(
+    manifest: &Manifest,
+    mut pages: Pages,
+    last: &Header,
+    archive: &Archive,
+) -> Result<Reached> {
+    let (next, mut unproven) = (pages.header().number + 1, None);
+    if next <= last.number
+        && archive.snapshots().is_none_or(|all| *all.start() > next)
+        && let Some(stored) = stored_checkpoint::newest_in(archive.folder(), manifest, last.number)?
+    {
+        (pages, unproven) = (Pages::from(stored.state), Some(stored.name));
+    }
     while pages.header().number < last.number {
         let after = pages.header().number;
         let rounds = archive.rounds_after(after)?;
         let Some(first) = rounds.first().map(|round| round.header.number) else { break };
         ensure!(first == after + 1, "it starts at snapshot {first}, and lacks {}", after + 1);
-        let mut wanted = rounds.iter().take_while(|round| round.header.number <= last.number);
-        wanted.try_for_each(|round| run(pages, round))?;
+        for round in rounds.iter().take_while(|round| round.header.number <= last.number) {
+            run(&mut pages, round)?;
+            unproven.take_if(|it| *it == round.header.checkpoint);
+        }
     }
-    Ok(())
+    Ok(Reached { pages, unproven })
 }
 
 fn run(pages: &mut Pages, round: &AppliedRound) -> Result<()> {

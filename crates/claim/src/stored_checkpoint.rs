@@ -3,14 +3,20 @@
 use std::{fs, io, path::Path};
 
 use anyhow::{Context, Result};
-use headwater_format::Manifest;
+use headwater_format::{CheckpointRef, Manifest};
 use headwater_state::State;
-use headwater_store::{CHECKPOINTS_FOLDER, CheckpointObject, decode_piece_list, piece_hash};
+use headwater_store::{
+    CHECKPOINTS_FOLDER, CheckpointObject, checkpoint_digest, decode_piece_list, piece_hash,
+};
+
+/// It is checked only for damage. A store can forge it, unless a header has its `name`.
+pub struct Stored {
+    pub name: CheckpointRef,
+    pub state: State,
+}
 
 /// The newest one up to snapshot `last`. None if the archive has none.
-///
-/// It is checked only for damage, so use it only for what the main ledger will check.
-pub fn newest_in(archive: &Path, manifest: &Manifest, last: u64) -> Result<Option<State>> {
+pub fn newest_in(archive: &Path, manifest: &Manifest, last: u64) -> Result<Option<Stored>> {
     let folder = archive.join(CHECKPOINTS_FOLDER);
     if !folder.try_exists()? {
         return Ok(None);
@@ -22,12 +28,13 @@ pub fn newest_in(archive: &Path, manifest: &Manifest, last: u64) -> Result<Optio
     restore(&folder, manifest, number).map(Some).with_context(|| format!("checkpoint {number}"))
 }
 
-fn restore(folder: &Path, manifest: &Manifest, number: u64) -> Result<State> {
+fn restore(folder: &Path, manifest: &Manifest, number: u64) -> Result<Stored> {
     let read = |piece| fs::read(folder.join(CheckpointObject { number, piece }.to_string()));
     let hashes = decode_piece_list(&read(None)?).context("its list of pieces is damaged")?;
+    let name = CheckpointRef { number, digest: checkpoint_digest(&hashes) };
     let pieces = hashes.into_iter().enumerate().map(|(index, hash)| {
         let piece = Some(read(Some(index))?).filter(|piece| piece_hash(piece) == hash);
         piece.ok_or_else(|| io::Error::other(format!("piece {index} is damaged")))
     });
-    Ok(State::restore(manifest, rand::random(), pieces)?)
+    Ok(Stored { name, state: State::restore(manifest, rand::random(), pieces)? })
 }

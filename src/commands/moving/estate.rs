@@ -36,7 +36,7 @@ impl Estate {
         (owner, listed): (PublicKey, &[Address]),
         out: Output,
     ) -> Result<Self> {
-        let archive = archive.map(Archive::open).transpose().context("--archive")?;
+        let archive = archive.map(Archive::open_after_gaps).transpose().context("--archive")?;
         let head = match (&archive, data) {
             (Some(archive), _) => archive.manifest().head_id(),
             (None, data) => {

@@ -1,8 +1,11 @@
-//! A store whose first parts have expired still pays outside owners.
+//! A store whose first parts have expired still pays outside owners, and serves a move.
 
 use std::fs;
 
-use headwater_format::SecretKey;
+use headwater_claim::{final_state, newest};
+use headwater_format::{Asset, SecretKey};
+use headwater_reconcile::Archive;
+use headwater_store::{encode_piece_list, piece_hash};
 
 use super::*;
 
@@ -61,4 +64,47 @@ async fn a_stored_checkpoint_that_is_damaged_or_lost_is_stored_again() {
         pair.net.member(member(0)).start().unwrap();
         pair.until(|| first_pieces().iter().any(is_sound)).await;
     }
+}
+
+/// A move reads the final state, and `claim --all` in an open head the newest.
+#[tokio::test]
+async fn a_store_with_a_limit_on_age_gives_the_whole_state_and_cannot_forge_it() {
+    let mut pair = Pair::start(|folder| store_in(folder) + "keep_days = 1e-8\n").await;
+    let desk = Address { account: Some(PublicKey([7; 32])), ..pair.net.address(member(1)) };
+    pair.net.pay(member(1), Output::new(777, desk)).await.unwrap();
+    with_first_part_expired(&mut pair).await;
+    let (stored, file) = (stored_folder(&pair.net), pair.net.folder(member(0)).join("node.toml"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("1e-8", "30")).unwrap();
+    pair.restart();
+    pair.net.wait_until_all_saving().await.unwrap();
+    pair.trade(200).await;
+    let last = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap().header;
+    pair.trade_until(|_| newest_in(&stored, ".part") >= last.number).await;
+    pair.net.member(member(0)).kill();
+
+    let list = files_in(&stored.join("checkpoints"), ".list").into_iter().max().unwrap();
+    let checkpoint = &name(&list)[..12];
+    let parts = files_in(&stored, ".part").into_iter();
+    parts.filter(|path| &name(path)[13..25] <= checkpoint).try_for_each(fs::remove_file).unwrap();
+    let (manifest, archive) =
+        (&pair.net.plan().manifests[0], Archive::open_after_gaps(&stored).unwrap());
+    let read = || final_state(manifest, &last, None, Some(&archive));
+    let (entries, _) = read().unwrap().addresses(&desk.owner, Asset::COIN, None, usize::MAX);
+    assert!(entries.iter().any(|it| (it.address, it.amount) == (desk, 777)), "{entries:?}");
+    assert!(newest(manifest, None, Some(&archive)).unwrap().header().number >= last.number);
+
+    // The owner's total stays, so every later header still comes out the same.
+    let mut pieces = files_in(&stored.join("checkpoints"), "");
+    pieces.retain(|path| name(path).starts_with(&format!("{checkpoint}.piece")));
+    pieces.sort();
+    let give_to_another = |path: &PathBuf| {
+        let mut bytes = fs::read(path).unwrap();
+        bytes.windows(32).position(|it| it == [7; 32]).inspect(|at| bytes[*at] = 8);
+        fs::write(path, &bytes).unwrap();
+        piece_hash(&bytes)
+    };
+    let hashes: Vec<_> = pieces.iter().map(give_to_another).collect();
+    fs::write(&list, encode_piece_list(&hashes)).unwrap();
+    let error = format!("{:#}", read().err().expect("it takes a forged checkpoint"));
+    assert!(error.contains("no header"), "{error}");
 }
