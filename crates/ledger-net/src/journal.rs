@@ -121,6 +121,33 @@ impl<S: Storage> Journal<S> {
     }
 }
 
+/// Reads the records that were durable when it began, beside the process that appends more.
+pub(crate) struct Scrub(io::Take<BufReader<File>>);
+
+impl Scrub {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let mut reader = BufReader::new(File::open(path)?);
+        let (mut magic, mut synced_len) = ([0; MAGIC.len()], [0; 8]);
+        reader.read_exact(&mut magic).and(reader.read_exact(&mut synced_len))?;
+        Ok(Self(reader.take(u64::from_le_bytes(synced_len).saturating_sub(HEADER_BYTES))))
+    }
+
+    /// The bytes that the record takes, or None at the end. It keeps none, as its length may be damaged.
+    pub fn check_next(&mut self) -> io::Result<Option<u64>> {
+        if self.0.limit() == 0 {
+            return Ok(None);
+        }
+        let (mut len, mut expected) = ([0; 4], [0; CHECKSUM_BYTES]);
+        self.0.read_exact(&mut len).and(self.0.read_exact(&mut expected))?;
+        let len = u64::from(u32::from_le_bytes(len));
+        let hash = blake3::Hasher::new().update_reader((&mut self.0).take(len))?.finalize();
+        match hash.as_bytes().starts_with(&expected) {
+            true => Ok(Some(FRAME_BYTES as u64 + len)),
+            false => Err(io::Error::other("it fails its checksum")),
+        }
+    }
+}
+
 fn new_file(first: &[u8]) -> io::Result<Vec<u8>> {
     let frame = frame(first)?;
     let len = HEADER_BYTES + frame.len() as u64;

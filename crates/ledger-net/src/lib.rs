@@ -21,6 +21,7 @@ mod probe;
 mod record;
 mod routes;
 mod scouts;
+mod scrub;
 mod server;
 mod service;
 mod shared_fuel;

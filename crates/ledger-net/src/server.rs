@@ -15,7 +15,7 @@ use headwater_ledger::Config;
 use crate::admission::Admission;
 use crate::miner::{self, Signal};
 use crate::service::Service;
-use crate::{Info, RandomRollbacks, routes};
+use crate::{Info, RandomRollbacks, routes, scrub};
 
 /// Several for each of thousands of subscribers.
 pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
@@ -73,6 +73,7 @@ impl ServerOptions {
 
 pub struct LedgerServer {
     service: Arc<Service>,
+    journal: PathBuf,
     listener: Listener,
     max_connections: u16,
     admin_token: Token,
@@ -93,9 +94,11 @@ impl LedgerServer {
         let max_connections = MAX_CONNECTIONS.min(spare_files.try_into().unwrap_or(u16::MAX));
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
         let (random_rollbacks, offers_per_s) = (options.random_rollbacks, options.offers_per_s);
+        let journal = options.journal();
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;
         Ok(Self {
             service: Arc::new(service),
+            journal,
             listener,
             max_connections,
             admin_token,
@@ -120,6 +123,7 @@ impl LedgerServer {
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
         let Self {
             service,
+            journal,
             listener,
             max_connections,
             admin_token,
@@ -138,15 +142,20 @@ impl LedgerServer {
         let snapshots = std::thread::Builder::new()
             .name("snapshots".into())
             .spawn(move || take_snapshots(&snapshotting, &stopped))?;
+        let ((stop_scrub, stopped), scrubbed) = (mpsc::channel::<()>(), service.clone());
+        let scrub = std::thread::Builder::new()
+            .name("scrub".into())
+            .spawn(move || scrub::run(&scrubbed, &journal, &stopped))?;
         let router = routes::router(service.clone(), admission, admin_token, to_miner.clone());
         let stop = async {
             tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
             let _ = to_miner.send(Signal::Stop);
         };
         listener.serve(router, max_connections, stop).await;
-        drop(stop_snapshots);
-        let (mined, kept) =
-            tokio::task::spawn_blocking(|| (miner.join(), snapshots.join())).await?;
+        drop((stop_snapshots, stop_scrub));
+        let (mined, kept, checked) =
+            tokio::task::spawn_blocking(|| (miner.join(), snapshots.join(), scrub.join())).await?;
+        checked.ok().context("the thread that checks the journal panicked")?;
         kept.ok().context("the thread that takes snapshots panicked")?;
         mined.ok().context("the thread that makes blocks panicked")??;
         Ok(service.read(|_| ())?)

@@ -69,6 +69,8 @@ pub(crate) struct Service {
     /// Set once memory may be ahead of the disk, or the cache is damaged. Nothing is served from then on.
     disk_error: watch::Sender<Option<String>>,
     slowest_block_ms: AtomicU64,
+    /// 0 for nowhere, as no record begins there.
+    journal_damaged_at: AtomicU64,
     leases: Leases,
     launched_with: Config,
     snapshot_bytes: u64,
@@ -89,6 +91,7 @@ impl Service {
             launched_with: config,
             snapshot_bytes: options.snapshot_bytes,
             slowest_block_ms: AtomicU64::new(0),
+            journal_damaged_at: AtomicU64::new(0),
             leases: Leases::new(leases_ms),
         };
         if service.read(Ledger::rules)? < Rules::V4 {
@@ -179,7 +182,12 @@ impl Service {
             flood: ledger.flood(),
             queued: ledger.queued(),
             slowest_block_ms: self.slowest_block_ms.load(Relaxed),
+            journal_damaged_at: Some(self.journal_damaged_at.load(Relaxed)).filter(|at| *at > 0),
         })
+    }
+
+    pub fn note_journal_damage(&self, at: Option<u64>) {
+        self.journal_damaged_at.store(at.unwrap_or(0), Relaxed);
     }
 
     /// Returns once the tip is another, or a little after the next block was due.

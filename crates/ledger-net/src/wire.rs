@@ -28,6 +28,9 @@ pub struct Info {
     pub queued: usize,
     /// The longest that a block took from being due to being durable, since the process started.
     pub slowest_block_ms: u64,
+    /// Where the journal's first damaged record begins, if its last check found one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub journal_damaged_at: Option<u64>,
 }
 
 impl Info {

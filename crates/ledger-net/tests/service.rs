@@ -472,6 +472,33 @@ fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
 }
 
 #[tokio::test]
+async fn damage_in_an_old_record_is_found_while_the_cache_lasts() {
+    let folder = TempDir::new().unwrap();
+    let (options, ledger, _) = snapshotted(&folder).await;
+    ledger.admin.mine(5_000).await.unwrap();
+    assert_eq!(ledger.client.info().await.unwrap().journal_damaged_at, None);
+    ledger.stop().await;
+    start(options.clone()).await.stop().await;
+
+    let mut bytes = fs::read(journal(&folder)).unwrap();
+    let middle = bytes.len() as u64 / 2;
+    bytes[middle as usize] ^= 1;
+    fs::write(journal(&folder), bytes).unwrap();
+    let ledger = start(options).await;
+    let found = async {
+        loop {
+            match ledger.client.info().await.unwrap().journal_damaged_at {
+                Some(at) => return at,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    let at = tokio::time::timeout(Duration::from_secs(120), found).await.expect("it is not found");
+    assert!((middle - 200..=middle).contains(&at), "{at} is far from {middle}");
+    ledger.admin.mine(1).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_start_reads_only_the_journal_after_its_snapshot() {
     let folder = TempDir::new().unwrap();
     let (options, ledger, deposit) = snapshotted(&folder).await;
