@@ -200,5 +200,27 @@ async fn an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one() {
         Ok(())
     };
     wait_for(None, is_stored_again).await.unwrap();
+    // A small part also comes back as a stand-in, with no repair.
+    wait_for_log(pair.net.member(member(0)), &format!("{} is gone or damaged", left[1])).await;
     pair.wait_for_trouble("403").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_that_cannot_be_read_holds_up_no_later_volume() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    // A volume takes several parts, and reads its first one.
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.until(|| pair.has_first(0, ".stored")).await;
+    let first = s3.lock().unwrap().objects.keys().find(|it| starts_at_1(Path::new(it))).cloned();
+    s3.lock().unwrap().cold = first;
+    pair.trade(1500).await;
+    let history = pair.net.data_folder(member(0)).join("history");
+    pair.until(|| !files_in(&history, ".volume").is_empty()).await;
+    assert!(!pair.has_first(0, ".volume"), "the part was read before it was cold");
+    pair.wait_for_trouble("403").await;
+
+    s3.lock().unwrap().cold = None;
+    pair.until(|| pair.has_first(0, ".volume")).await;
+    pair.assert_remembers(0).await;
 }

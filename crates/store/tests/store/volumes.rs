@@ -25,6 +25,8 @@ struct Bucket {
     /// All later calls fail.
     calls_left: AtomicU64,
     keeps_all: AtomicBool,
+    /// This object cannot be read.
+    cold: Mutex<Option<String>>,
 }
 
 impl Bucket {
@@ -44,6 +46,9 @@ impl Objects for Bucket {
     }
 
     fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        if self.cold.lock().unwrap().as_deref() == Some(name) {
+            return Err(io::Error::other("cold"));
+        }
         let cut = |it: &Vec<u8>| it.iter().take(end as _).skip(start as _).copied().collect();
         self.call(|objects| objects.get(name).map(cut))
     }
@@ -76,6 +81,7 @@ impl Rig {
             objects: Mutex::default(),
             calls_left: u64::MAX.into(),
             keeps_all: false.into(),
+            cold: Mutex::default(),
         });
         let mut rig = Self { own: peer.head.copy(), peer, bucket };
         rig.restart();
@@ -377,6 +383,29 @@ fn a_store_that_deletes_nothing_still_takes_the_index() {
 }
 
 #[test]
+fn an_object_that_cannot_be_read_holds_up_no_later_volume() {
+    for suffix in [".part", "/0"] {
+        let rig = Rig::uploaded(ROUNDS);
+        let first = || rig.bucket.names().into_iter().find(|it| it.ends_with(suffix));
+        while first().is_none() {
+            rig.db().tend_volumes(&rig.objects()).unwrap();
+        }
+        *rig.bucket.cold.lock().unwrap() = first();
+        for _ in 0..20 {
+            assert_eq!(rig.tend().unwrap_err().to_string(), "cold");
+        }
+        let (volumes, tables) = (rig.db().volumes(), files(&rig.own, ".stored").len());
+        assert!(volumes.last().is_some_and(|it| it.rounds().end > ROUNDS - 20), "{volumes:?}");
+        assert!(volumes.len() < 20 && tables < 20, "{tables} tables, and {volumes:?}");
+
+        *rig.bucket.cold.lock().unwrap() = None;
+        rig.tend().unwrap();
+        assert_eq!(rig.db().volumes()[0].rounds().start, 1);
+        rig.assert_whole();
+    }
+}
+
+#[test]
 fn rounds_that_a_new_disk_has_indexed_again_make_no_kept_balance_zero() {
     let mut rig = Rig::new();
     rig.own = rig.peer.newcomer();
@@ -413,5 +442,31 @@ fn peers_stand_in_for_a_volume_while_the_store_is_away() {
         rig.peer.answer(rig.db(), transfer),
         Answer::Saved { snapshot: *snapshot },
         "known issue: peers cannot stand in for a volume"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: one caller fills the queue of old look-ups")]
+fn a_flood_of_unknown_inputs_holds_up_no_look_up_of_an_old_transfer() {
+    let (rig, at) = (Rig::new(), saved(ROUNDS));
+    let ask_beside = |flood, transfer| {
+        for _ in 0..5 {
+            for _ in 0..flood {
+                let junk = by_alice(pay(&[EntryId(rand::random())], 1, BOB));
+                let (bytes, skipped) = (encode(&junk), Some(Invalid::InputMissing));
+                rig.db().verdict(junk.id(), Some(&bytes), skipped, at).unwrap();
+            }
+            rig.peer.answer(rig.db(), transfer);
+            rig.serve();
+        }
+        rig.peer.answer(rig.db(), transfer)
+    };
+    let (transfer, snapshot) = &rig.peer.paid[100];
+    assert_eq!(ask_beside(0, transfer), Answer::Saved { snapshot: *snapshot });
+    let (transfer, snapshot) = &rig.peer.paid[0];
+    assert_eq!(
+        ask_beside(2000, transfer),
+        Answer::Saved { snapshot: *snapshot },
+        "known issue: one caller fills the queue of old look-ups"
     );
 }

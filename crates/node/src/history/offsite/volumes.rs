@@ -12,7 +12,9 @@ use crate::history::{repeat, report};
 
 /// Between steps of about a millisecond each.
 const TEND_PAUSE: Duration = Duration::from_millis(2);
-const TASK: &str = "volumes";
+/// In a row and while the store itself answers, after which one object counts as unreadable. Some 15 s.
+const MOST_REFUSALS: usize = 10;
+const TASK: &str = "keeping the index";
 const TROUBLE: &str = "the object store fails at keeping the index";
 
 /// Never call it on the runtime's own thread.
@@ -20,7 +22,7 @@ pub struct Blocking {
     pub db: Database,
     pub bucket: Arc<Bucket>,
     pub runtime: Handle,
-    /// It tries until it succeeds, so that an outage does not undo hours of merging.
+    /// It waits for a store that is away, so that an outage does not undo hours of merging.
     pub is_patient: bool,
 }
 
@@ -48,7 +50,7 @@ impl Blocking {
     }
 
     fn read(&self, read: impl AsyncFn() -> Result<Option<Vec<u8>>>) -> io::Result<Option<Vec<u8>>> {
-        self.call(async || {
+        let attempt = async || {
             if let found @ Some(_) = read().await? {
                 return Ok(found);
             }
@@ -56,7 +58,26 @@ impl Blocking {
             self.require_marker().await?;
             let found = read().await?;
             self.require_marker().await.map(|()| found)
-        })
+        };
+        if !self.is_patient {
+            return self.call(attempt);
+        }
+        // Only the outer error is waited out. One object must not hold up the work on all others.
+        self.call(async || {
+            let (mut backoff, mut refusals) = (Backoff::new(LONGEST_PAUSE), 0);
+            loop {
+                let error = match attempt().await {
+                    Ok(found) => return Ok(Ok(found)),
+                    Err(error) => error,
+                };
+                self.require_marker().await?;
+                refusals += 1;
+                if refusals > MOST_REFUSALS {
+                    return Ok(Err(io::Error::other(in_words(&error))));
+                }
+                backoff.wait().await;
+            }
+        })?
     }
 }
 
@@ -92,7 +113,7 @@ impl Objects for Blocking {
 pub fn keep_tending(objects: Blocking) -> io::Result<()> {
     let db = objects.db.clone();
     let objects: Arc<dyn Objects> = Arc::new(objects);
-    repeat(&db, TASK, TEND_PAUSE, move |db| db.tend_volumes(&objects)).map(drop)
+    repeat(&db, "volumes", TEND_PAUSE, move |db| db.tend_volumes(&objects)).map(drop)
 }
 
 impl Offsite {

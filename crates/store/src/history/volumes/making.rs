@@ -61,8 +61,26 @@ fn tier_of(volume: &Volume, config: VolumeConfig) -> u32 {
 }
 
 impl Database {
-    /// False if there is nothing to make. A small volume never waits for a large one.
+    /// False if there is nothing to make.
     pub(super) fn make_step(&self, objects: &Arc<dyn Objects>) -> io::Result<bool> {
+        if self.step_lowest_tier(objects)? {
+            return Ok(true);
+        }
+        let put_off = std::mem::take(&mut *self.history().volumes.put_off.lock());
+        Ok(!put_off.is_empty() && self.step_lowest_tier(objects)?)
+    }
+
+    /// Passes on a read of the part or volume that has these rounds.
+    fn or_put_off<T>(&self, rounds: Range<u64>, read: io::Result<T>) -> io::Result<T> {
+        read.inspect_err(|_| self.history().volumes.put_off.lock().insert(rounds))
+    }
+
+    fn is_put_off(&self, rounds: &Range<u64>) -> bool {
+        self.history().volumes.put_off.lock().overlaps(rounds)
+    }
+
+    /// A small volume never waits for a large one.
+    fn step_lowest_tier(&self, objects: &Arc<dyn Objects>) -> io::Result<bool> {
         let volumes = &self.history().volumes;
         let Some(&config) = volumes.config.get() else { return Ok(false) };
         let mut all = volumes.making.lock();
@@ -111,8 +129,9 @@ impl Database {
         let large: Vec<_> = large.flat_map(|run| run.rounds()).collect();
         let may_end = |end| !large.iter().any(|rounds| rounds.start < end && end < rounds.end);
         let Term { earliest_ms, longest_ms } = self.term();
-        let is_fit =
-            |rounds: &_, part: PartName| index.covers(rounds) && part.first_ms() >= earliest_ms;
+        let is_fit = |rounds: &_, part: PartName| {
+            index.covers(rounds) && part.first_ms() >= earliest_ms && !self.is_put_off(rounds)
+        };
         let is_enough = |bytes, span_ms| bytes >= config.least_bytes || span_ms >= longest_ms;
         let stretch = history.holdings.lock().ready_for_shelf(is_fit, is_enough, may_end);
         let (Some((oldest, first_part)), Some((newest, last_part))) =
@@ -160,6 +179,7 @@ impl Database {
         let read = header_in(&opened.table, round, |bytes| {
             Ok(objects.get_part(part, bytes)?.unwrap_or_default())
         });
+        let read = self.or_put_off(part.rounds(), read);
         if read.as_ref().is_err_and(crate::is_damage) {
             self.on_examined(part, &objects.get_part(part, 0..part.bytes())?.unwrap_or_default())?;
         }
@@ -177,7 +197,10 @@ impl Database {
         let is_busy = |volume: &Volume| busy.iter().any(|it| it.contains(&volume.rounds().start));
         let Term { earliest_ms, longest_ms } = self.term();
         volumes.retain(|it| {
-            tier_of(it, config) == tier && !is_busy(it) && it.label.first_ms >= earliest_ms
+            tier_of(it, config) == tier
+                && !is_busy(it)
+                && it.label.first_ms >= earliest_ms
+                && !self.is_put_off(&it.rounds())
         });
         // A new disk hashes keys with another secret.
         let mut rows = volumes.chunk_by(|older, newer| {
@@ -192,6 +215,7 @@ impl Database {
         };
         let open = |volume: &Arc<Volume>| {
             let postings = stream(volume, objects).seek(Posting::default());
+            let postings = self.or_put_off(volume.rounds(), postings);
             Ok((self.history().or_give_up(volume, postings)?, Some(volume.clone())))
         };
         let [first, .., last] = row;
@@ -255,7 +279,9 @@ impl Database {
             merged.extend(input.current().filter(is_wanted));
             if let Err(error) = input.advance() {
                 return match source {
-                    Some(volume) => history.or_give_up(volume, Err(error)),
+                    Some(volume) => {
+                        history.or_give_up(volume, self.or_put_off(volume.rounds(), Err(error)))
+                    }
                     None => Ok(history.unless_damaged(input.run(), Err(error))),
                 };
             }

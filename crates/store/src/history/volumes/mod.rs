@@ -55,9 +55,11 @@ pub(super) struct Volumes {
     pages: Arc<pages::Cache>,
     /// By tier.
     making: Mutex<BTreeMap<u32, making::Making>>,
+    /// The rounds of parts and volumes that a step could not read. They wait until all else is made.
+    put_off: Mutex<RangeSet<u64>>,
     /// The files that name objects to delete.
     waste: Mutex<Vec<String>>,
-    /// Parts that stand in for lost ones. No catalog has them, so their tables stay on the disk.
+    /// Parts that stand in for lost ones, or whose catalog cannot be read. Their tables stay on the disk.
     uncatalogued: Mutex<BTreeSet<PartName>>,
 }
 

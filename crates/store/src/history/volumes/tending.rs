@@ -164,7 +164,8 @@ impl Database {
         let Some(volume) = history.volumes.with_round(part.rounds().start) else {
             return Ok(false);
         };
-        if self.catalogued(&volume, part.rounds(), objects)? != [part]
+        let catalogued = self.catalogued(&volume, part.rounds(), objects);
+        if catalogued.inspect_err(|_| _ = uncatalogued.insert(part))? != [part]
             || volume.rounds().end < part.rounds().end
         {
             uncatalogued.insert(part);
