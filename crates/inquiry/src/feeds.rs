@@ -140,7 +140,17 @@ async fn while_busy(
         let mut rounds = near.flat_map(|it| member.rounds_at_hand(it..=it));
         rounds.any(|it| it.movements(lens, party).next().is_some())
     };
-    while let rounds = member.rounds_at_hand(feed.through + 1..=last)
+    // Each step doubles the rounds so far, so that a short page is not cut from a long scan.
+    while feed.movements.len() < most
+        && let step = (feed.through + 1..=last.min(feed.through + 1 + (feed.through - through)))
+        && !step.is_empty()
+        && let Some((more, through)) = member.scan_at_hand(party, step)
+    {
+        feed.movements.extend(more);
+        feed.through = through;
+    }
+    while feed.movements.len() < most
+        && let rounds = member.rounds_at_hand(feed.through + 1..=last)
         && !rounds.is_empty()
         && add(&mut feed, rounds)
     {}
@@ -175,13 +185,39 @@ async fn named_rounds(
     let (named, said) = (BTreeSet::from_iter(page.snapshots), page.read_through);
     let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
     let named = named.into_iter().filter(|it| (next..=last).contains(it));
-    let pick = move |it: &Round| it.movements(lens, party).collect();
-    let (more, cut_at) = member.sift(stretches(named.collect()), pick).await?;
+    let (more, cut_at) = movements_in(member, (party, lens), stretches(named.collect())).await?;
     found.extend(more);
     let whole = said.min(last).max(next - 1);
     let through = cut_at.unwrap_or(whole);
     let end = (page.is_last && said == through).then_some(said);
     Ok(Feed { movements: found, through, end, is_far_behind: false })
+}
+
+/// As [`crate::Proofs::sift`], but it fetches no round that another reader's fetch has scanned.
+async fn movements_in(
+    member: &impl Member,
+    (party, lens): (Party, Lens),
+    stretches: Vec<RangeInclusive<u64>>,
+) -> Result<(Vec<Movement>, Option<u64>)> {
+    let (mut found, mut unread) = (Vec::new(), Vec::new());
+    for (mut next, last) in stretches.into_iter().map(RangeInclusive::into_inner) {
+        while next <= last {
+            let (more, through) = member.scan_at_hand(party, next..=last).unwrap_or_else(|| {
+                unread.push(next);
+                (Vec::new(), next)
+            });
+            found.extend(more);
+            next = through + 1;
+        }
+    }
+    let unread =
+        unread.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..=run[run.len() - 1]).collect();
+    let pick = move |it: &Round| it.movements(lens, party).collect();
+    let (more, cut_at) = member.sift(unread, pick).await?;
+    found.retain(|it| cut_at.is_none_or(|last| it.cursor.snapshot <= last));
+    found.extend(more);
+    found.sort_by_key(|it| it.cursor.snapshot);
+    Ok((found, cut_at))
 }
 
 /// A wallet reads only addresses and accounts.

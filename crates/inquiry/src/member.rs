@@ -117,6 +117,12 @@ pub trait Proofs {
     /// What the party did in the first few of `wanted`, and the last of those.
     async fn scan(&self, party: Party, wanted: RangeInclusive<u64>)
     -> Result<(Vec<Movement>, u64)>;
+    /// The same, if that needs no fetching.
+    fn scan_at_hand(
+        &self,
+        party: Party,
+        wanted: RangeInclusive<u64>,
+    ) -> Option<(Vec<Movement>, u64)>;
     /// What `pick` finds in these rounds. If it stops early, it also gives the last that it has read.
     async fn sift<T: Send + 'static>(
         &self,

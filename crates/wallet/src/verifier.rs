@@ -167,6 +167,10 @@ impl Verifier {
             self.pace.note(rounds.len(), began.elapsed());
         }
         rounds.truncate(count as usize);
+        if is_old {
+            // Accounts that are behind drift further apart than whole rounds can be kept for.
+            self.scans.note(after + 1, &rounds);
+        }
         Ok(rounds)
     }
 

@@ -80,6 +80,7 @@ pub struct Liar {
     paths: Arc<Mutex<std::collections::HashSet<String>>>,
     /// Has a handle for each request that it is passing on.
     requests: Arc<Mutex<Arc<()>>>,
+    rounds_given: Arc<Mutex<u64>>,
 }
 
 impl Liar {
@@ -100,6 +101,7 @@ impl Liar {
             manifest: Arc::default(),
             paths: Arc::default(),
             requests: Arc::default(),
+            rounds_given: Arc::default(),
         };
         let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
             upgrade.on_upgrade(async move |socket| _ = liar.converse(socket).await)
@@ -124,6 +126,10 @@ impl Liar {
 
     pub fn open_requests(&self) -> usize {
         Arc::strong_count(&self.requests.lock().unwrap()) - 1
+    }
+
+    pub fn rounds_given(&self) -> u64 {
+        *self.rounds_given.lock().unwrap()
     }
 
     fn lie(&self) -> Lie {
@@ -210,6 +216,9 @@ impl Liar {
         };
         let (status, mut body) = (reply.status(), reply.bytes().await.unwrap_or_default().to_vec());
         let route = uri.path().rsplit('/').find(|it| it.parse::<u64>().is_err()).unwrap();
+        if let (StatusCode::OK, "rounds", Some(count)) = (status, route, body.first_chunk()) {
+            *liar.rounds_given.lock().unwrap() += u64::from(u32::from_le_bytes(*count));
+        }
         let Ok(mut said) = serde_json::from_slice::<Value>(&body) else {
             if let (Lie::Pruned(first), "rounds") = (liar.lie(), route)
                 && Query::<SnapshotsQuery>::try_from_uri(&uri).unwrap().after < Some(first - 1)

@@ -20,6 +20,7 @@ mod journals;
 mod keys;
 mod lagging_gateways;
 mod lapses;
+mod late_readers;
 mod later_heads;
 pub mod liar;
 mod lies;

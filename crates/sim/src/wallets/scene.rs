@@ -289,6 +289,18 @@ impl Proofs for Actor<'_, '_> {
         Ok((found, wanted.start() + rounds.len() as u64 - 1))
     }
 
+    /// It has others than those at hand, in runs of up to five.
+    fn scan_at_hand(
+        &self,
+        party: Party,
+        wanted: RangeInclusive<u64>,
+    ) -> Option<(Vec<Movement>, u64)> {
+        let kept = self.view.gone_through + 1..=self.proven_saved().min(self.head.saved());
+        let scanned = wanted.take_while(|it| kept.contains(it) && it % 11 >= 6);
+        let rounds = scanned.clone().map(|it| &self.head.rounds[it as usize]);
+        Some((rounds.flat_map(|it| it.movements(Lens::ALL, party)).collect(), scanned.last()?))
+    }
+
     async fn sift<T: Send + 'static>(
         &self,
         stretches: Vec<RangeInclusive<u64>>,

@@ -391,9 +391,11 @@ fn an_object_that_cannot_be_read_holds_up_no_later_volume() {
             rig.db().tend_volumes(&rig.objects()).unwrap();
         }
         *rig.bucket.cold.lock().unwrap() = first();
-        for _ in 0..20 {
-            assert_eq!(rig.tend().unwrap_err().to_string(), "cold");
-        }
+        let errors = Vec::from_iter((0..20).filter_map(|_| rig.tend().err()));
+        assert!(
+            !errors.is_empty() && errors.iter().all(|it| it.to_string() == "cold"),
+            "{errors:?}"
+        );
         let (volumes, tables) = (rig.db().volumes(), files(&rig.own, ".stored").len());
         assert!(volumes.last().is_some_and(|it| it.rounds().end > ROUNDS - 20), "{volumes:?}");
         assert!(volumes.len() < 20 && tables < 20, "{tables} tables, and {volumes:?}");

@@ -131,6 +131,14 @@ impl Proofs for Contact {
         self.verifier.scans.read(party, *wanted.start(), || self.rounds(wanted.clone())).await
     }
 
+    fn scan_at_hand(
+        &self,
+        party: Party,
+        wanted: RangeInclusive<u64>,
+    ) -> Option<(Vec<Movement>, u64)> {
+        self.verifier.scans.at_hand(party, wanted)
+    }
+
     /// It reads several stretches at once. If one fails after the first, the next page meets that error.
     async fn sift<T: Send + 'static>(
         &self,

@@ -1,10 +1,12 @@
 //! What every account of the wallet did in runs of rounds, so that one read serves all their feeds.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use headwater_format::{Address, EventKind};
+use headwater_inquiry::address_of;
 use headwater_store::{Lens, Movement, MovementKind, Party};
 use tokio::sync::OnceCell;
 
@@ -23,6 +25,25 @@ struct Run {
     last: u64,
     watched: Addresses,
     found: HashMap<Address, Vec<Movement>>,
+}
+
+impl Run {
+    /// `snapshot` is not before the run.
+    fn serves(&self, address: Address, snapshot: u64) -> bool {
+        self.last >= snapshot && self.watched.contains(&address)
+    }
+
+    fn read(&self, party: Party, wanted: RangeInclusive<u64>) -> (Vec<Movement>, u64) {
+        let is_wanted = |it: &&Movement| {
+            let payers =
+                if let MovementKind::Withdrawal { from, .. } = &it.kind { &from[..] } else { &[] };
+            payers.iter().chain([&it.address]).any(|it| party.includes(it))
+        };
+        let all = self.found.get(&address_of(party).account()).map_or(&[][..], Vec::as_slice);
+        let later = all[all.partition_point(|it| it.cursor.snapshot < *wanted.start())..].iter();
+        let within = later.take_while(|it| it.cursor.snapshot <= *wanted.end());
+        (within.filter(is_wanted).cloned().collect(), self.last.min(*wanted.end()))
+    }
 }
 
 #[derive(Default)]
@@ -47,31 +68,50 @@ impl Scans {
         first: u64,
         fetch: impl Fn() -> Fetching,
     ) -> Result<(Vec<Movement>, u64)> {
-        let address = super::address_of(party).account();
-        let is_wanted = |it: &&Movement| {
-            let payers =
-                if let MovementKind::Withdrawal { from, .. } = &it.kind { &from[..] } else { &[] };
-            it.cursor.snapshot >= first
-                && payers.iter().chain([&it.address]).any(|it| party.includes(it))
-        };
+        let address = address_of(party).account();
         loop {
             let slot = self.slot(address, first);
             let scan = || async { anyhow::Ok(self.keep(first, &fetch().await?)) };
             let run = slot.get_or_try_init(scan).await?;
             if run.watched.contains(&address) {
-                let all = run.found.get(&address).into_iter().flatten();
-                return Ok((all.filter(is_wanted).cloned().collect(), run.last));
+                return Ok(run.read(party, first..=u64::MAX));
             }
+        }
+    }
+
+    /// The same for the first few of `wanted`, if they are scanned. Later scans cover the party.
+    pub fn at_hand(
+        &self,
+        party: Party,
+        wanted: RangeInclusive<u64>,
+    ) -> Option<(Vec<Movement>, u64)> {
+        let (address, first) = (address_of(party).account(), *wanted.start());
+        let slot = {
+            let mut kept = self.lock();
+            kept.watch(address);
+            kept.runs.range(..=first).next_back()?.1.clone()
+        };
+        slot.get().filter(|run| run.serves(address, first)).map(|run| run.read(party, wanted))
+    }
+
+    /// Scans the rounds from `first` on that any reader has fetched. Nobody waits for such a fetch,
+    /// as it may be at a member that hangs.
+    pub fn note(&self, first: u64, rounds: &[Arc<Round>]) {
+        // An empty slot is that of a reader who scans them itself.
+        let is_awaited = self.lock().runs.get(&first).is_some_and(|slot| !slot.initialized());
+        if !is_awaited {
+            let run = self.keep(first, rounds);
+            let mut kept = self.lock();
+            kept.runs.insert(first, Arc::new(run.into()));
+            kept.count(first, RUN_SIZE);
         }
     }
 
     fn slot(&self, address: Address, first: u64) -> Slot {
         let mut kept = self.lock();
-        if !kept.watched.contains(&address) {
-            Arc::make_mut(&mut kept.watched).insert(address);
-        }
+        kept.watch(address);
         let serves = |(start, slot): &(&u64, &Slot)| match slot.get() {
-            Some(run) => run.last >= first && run.watched.contains(&address),
+            Some(run) => run.serves(address, first),
             None => **start == first,
         };
         let found = kept.runs.range(..=first).next_back().filter(serves).map(|it| it.1.clone());
@@ -107,6 +147,12 @@ impl Scans {
 }
 
 impl Kept {
+    fn watch(&mut self, address: Address) {
+        if !self.watched.contains(&address) {
+            Arc::make_mut(&mut self.watched).insert(address);
+        }
+    }
+
     fn count(&mut self, first: u64, size: usize) {
         if size > 0 {
             self.read.push_back((first, size));
