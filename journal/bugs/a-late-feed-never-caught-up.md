@@ -6,7 +6,7 @@
 
 **Fix.** The cache drops what was used longest ago. A reader of old rounds waits for a fetch that is already under way at its member. That alone was too little: the reader gained only 400 payments a second, as each page of 100 was cut from 2,000 movements. A page now stops at about twice its `limit`.
 
-**Still open for many webhooks.** One feed now catches up. 32 accounts' webhooks posted 1,765 a second once behind, against 722 under 0.8.0, and still lost ground (one run each, on a busy machine). The likely cause is that accounts drift further apart than the cache of rounds reaches. Reading old rounds through `Scans` at an own member was tried, but the machine was too busy to measure it, so it was left out.
+That was enough for one feed, but [not for many accounts](late-accounts-each-fetched-every-round.md).
 
 **Cost.** None measured.
 

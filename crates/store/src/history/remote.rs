@@ -213,6 +213,11 @@ impl Database {
     /// The part to read back from the object store next, after putting it there if need be: a new
     /// one, or the oldest if it should leave the disk. Never one with a round that is not saved, or is unproven.
     pub fn next_to_store(&self) -> Option<PartName> {
+        self.next_to_store_past(None)
+    }
+
+    /// The same, but the stored parts up to `put_off` stay on the disk for now.
+    pub fn next_to_store_past(&self, put_off: Option<PartName>) -> Option<PartName> {
         let (room, saved) = (self.room_for_parts(), self.saved().saved);
         let (unproven, holdings) = (self.history().unproven(), self.history().holdings.lock());
         let is_over = holdings.local().bytes() > room;
@@ -222,7 +227,7 @@ impl Database {
                 && !unproven.overlaps(&it.rounds())
         };
         let mut fit = holdings.local().from(PartName::before(0)).filter(is_fit);
-        fit.find(|it| is_over || !holdings.stored().has(*it))
+        fit.find(|it| (is_over && Some(*it) > put_off) || !holdings.stored().has(*it))
     }
 
     /// None if it is damaged, or no longer on the disk.

@@ -121,11 +121,15 @@ impl Offsite {
     }
 
     async fn keep_uploading(&self) {
-        let mut last = None;
+        let (mut last, mut put_off) = (None, None);
         self.repeat("uploading", async || {
-            let next = self.db.next_to_store();
+            // A stored part that cannot be read back waits until all others are done.
+            let next = self
+                .db
+                .next_to_store_past(put_off)
+                .or_else(|| put_off.take().and_then(|_| self.db.next_to_store()));
             if let Some(part) = next {
-                self.store(part).await?;
+                self.store(part).await.inspect_err(|_| put_off = put_off.max(next))?;
             }
             // A part that cannot leave the disk yet comes up again.
             Ok(std::mem::replace(&mut last, next) != next)
