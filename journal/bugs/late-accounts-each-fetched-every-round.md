@@ -10,4 +10,4 @@ An earlier try read old rounds *through* the scans, as a wallet does at a foreig
 
 **Cost.** A fetch of old rounds is walked once for each account that is in them, even if only one is behind. The scans take up to 30 MB at an own member too. They hold 125,000 movements, so accounts that are further apart than that still fetch twice.
 
-**Test.** `accounts_that_are_behind_fetch_each_old_round_once` counts the rounds that a member gives. In its first form, on the old code, the second and third accounts each fetched 1,601 of 1,700 again.
+**Test.** `accounts_that_are_behind_fetch_each_old_round_once` counts the rounds that a member gives. On the old code, each of its three accounts fetched all 1,701.
