@@ -8,4 +8,4 @@
 
 **Cost.** While any object is unreadable, the store gets about three small requests a second.
 
-**Test.** `an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one` covers the case, but also passes on 0.8.0, so it does not show this bug. The fix was checked with the tester's case.
+**Test.** `an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one` fails on 0.8.0. At first it passed there, as an object for those rounds came back with no repair. It now also waits for the node to find the loss.

@@ -23,7 +23,6 @@ Most new tests were written with their fixes, and were not run without them.
 | That simulator trusts the engine's date for orders after a settlement, allows `Settled` for any undated cancellation, and lets any earlier batch excuse `insufficient_funds`. | Orders that stay pending, or fail wrongly. |
 | The test of `rekey --book` moves no paid account to another wallet's book. | An id paid twice. |
 | Three tests of a wallet with no ledger now use an `own` member. | Another firm's lies in an outage. |
-| `an_object_that_cannot_be_read_holds_up_no_repair_of_a_later_one` also passes on 0.8.0. | Its own bug. |
 | No test covers freeing a full disk, telling a linked node of a switch, a wallet behind a balancer, a new account's tokens, or a real 0.8.0 folder from the middle of an amendment or a close. | Those fixes being undone. |
 | Checks that 0.8.0 loosened are not all restored: `--former` and `--since` on processes, late addresses in feeds, the simulator's excuse for pending links, `rivals.rs`, and `failed-seeds.txt`. | Ids paid twice, skipped income, and stalls. |
 
@@ -39,7 +38,7 @@ Most new tests were written with their fixes, and were not run without them.
 | Commands | `withdraw` with no id takes `final` on the member's word, as `statement` does the horizon. An old `rekey` file can pass at a liar. |
 | Moves | A head that got only empty balances counts as void. A stranger who pays the carrier may confuse arrears. `init --after` can miss a replaced key if it has no archive. |
 | Readers | The wallet's journal uses `Path::exists`, and `Volume::read` drops errors. Records that a follower copies become defaults if they do not decode. |
-| The ledger | A view walks all of a head's open deposits, and a look-up by tag the queue, under the lock. Damage in old records of the journal is found only at a rebuild. |
+| The ledger | A view walks all of a head's open deposits, and a look-up by tag the queue, under the lock. |
 
 ### Older weak places
 
