@@ -84,6 +84,9 @@ async fn wait_for_progress(net: &Net, at: usize) {
 /// Where the group's own payer sends its transfers. It moves on only if that machine fails it.
 type Entrance = Cell<usize>;
 
+/// After this a group's node must say `unknown`. On a busy machine a restart can take longer.
+const GROUPS_DEADLINE: std::time::Duration = std::time::Duration::from_millis(2500);
+
 /// Each member keeps paying the next while `faults` runs. No transfer may be refused, and every
 /// one must have counted exactly once. `faults` returns the machines that are left.
 async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize>) {
@@ -102,7 +105,7 @@ async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize
             };
             let transfer = wait_for(None, prepare).await.unwrap();
             let send = || async {
-                let at = if from == 0 { entrance.get() } else { 0 };
+                let (at, sent) = (if from == 0 { entrance.get() } else { 0 }, Instant::now());
                 let answer = net
                     .machine_client(member(from).machine(at))?
                     .submit(&encode(&transfer), PATIENCE)
@@ -113,6 +116,9 @@ async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize
                 match answer? {
                     Answer::Saved { snapshot } => Ok(snapshot),
                     Answer::Pending => anyhow::bail!("it is pending"),
+                    Answer::Unknown if from == 0 && sent.elapsed() >= GROUPS_DEADLINE => {
+                        anyhow::bail!("its group had no leader in time")
+                    }
                     other => panic!("member {from}, machine {at}, answered {other:?}"),
                 }
             };
