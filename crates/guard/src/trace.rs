@@ -2,6 +2,7 @@
 //! peer may be there to hear that, and its disk may be replaced by a backup.
 
 use headwater_format::{EntryId, FuelEntry, HeadView};
+use headwater_mutants::mutant;
 
 use crate::Context;
 use crate::bidding::{Waits, Work};
@@ -14,16 +15,18 @@ pub(crate) fn is_trace(fuel: &FuelEntry) -> bool {
     fuel.entry.amount <= MAX_TRACE_AMOUNT
 }
 
-/// Those of at least that amount.
+/// Those of at least that amount. A full view may hide them, so there every entry counts: a trace
+/// also makes new change.
 pub fn traces(view: &HeadView, least: u64) -> impl Iterator<Item = EntryId> {
-    view.fuel.iter().filter(move |it| is_trace(it) && it.entry.amount >= least).map(|it| it.id)
+    let is_full = view.fuel.len() >= MAX_FUEL_INPUTS && !mutant("dust-hides-a-trace");
+    view.fuel
+        .iter()
+        .filter(move |it| is_full || (is_trace(it) && it.entry.amount >= least))
+        .map(|it| it.id)
 }
 
 pub(crate) fn offer(context: &Context, offering: &mut Offering, waits: &mut Waits) {
-    // A full view would never show it, and each block would cost a fee.
-    let Some(amount) =
-        context.knows.wanted_trace.filter(|_| context.view.fuel.len() < MAX_FUEL_INPUTS)
-    else {
+    let Some(amount) = context.knows.wanted_trace else {
         return offering.forget(|job| job == Job::Trace);
     };
     let fee = context.fees.routine_bid(waits.of(Work::Trace));

@@ -102,11 +102,11 @@ impl Archiver {
     /// what there is, and fails. Cancel-safe.
     pub async fn catch_up(&mut self) -> Result<()> {
         self.follow_once().await?;
-        if self.client.status().await?.member.membership == headwater_client::api::Membership::Left
-        {
-            warn!("this firm has left the head, so the archive ends where all agreed on that");
-            return Ok(());
-        }
+        ensure!(
+            self.client.status().await?.member.membership
+                != headwater_client::api::Membership::Left,
+            "this firm has left the head, so the archive ends where all agreed on that: get any later snapshots from a member"
+        );
         let newest = newest_saved(&self.client).await;
         let newest = newest.context("the archive may lack the newest snapshots: run this again")?;
         while self.chain.after() < newest {

@@ -186,7 +186,8 @@ impl World {
                     return Ok(());
                 }
                 if self.now_us() > limit_us && self.refuel(head, &mut paid)? {
-                    limit_us = self.now_us() + patience_us;
+                    // A deposit may have lapsed while a member waited for that fuel.
+                    (limit_us, may_fund) = (self.now_us() + patience_us, true);
                 }
                 // A withdrawal that was pending may have taken the last coin, so that nothing was sent.
                 if self.wallets(head).any_coin().is_none() && std::mem::take(&mut may_fund) {

@@ -32,7 +32,10 @@ async fn a_firm_that_has_left_shows_its_history_up_to_the_agreement() {
     let feed = leaver.payments(&payee, &Default::default()).await.unwrap();
     assert!(!feed.payments.is_empty() && !feed.caught_up);
 
-    let archived = at(&net, 1, "archive save archive").unwrap()["last"].as_u64().unwrap();
+    assert_refused(at(&net, 1, "archive save archive"), "ends where all agreed");
+    let archived = run(net.root(), &format!("archive verify archive {}", net.naming()))["last"]
+        .as_u64()
+        .unwrap();
     assert!((snapshot..later[0].1).contains(&archived));
     let statement = format!("statement --owner {} --to {snapshot} --archive archive", payee.owner);
     run(net.root(), &format!("{statement} {}", net.naming()));

@@ -184,3 +184,27 @@ fn a_new_approval_outlasts_a_restart_while_the_last_ones_trace_is_on_its_way() {
         story.run_until("the agreement", |it| it.step() > 0)
     });
 }
+
+#[test]
+fn a_strangers_dust_hides_no_take_back_and_voids_no_approval() {
+    needs("dust-hides-a-trace", || {
+        let mut story = rekeying()?;
+        let dust = Entry::new(2, address(&story.world.firms[STAYER].keys.fuel));
+        story.world.ledger.faucet(&[dust; 2000]).unwrap();
+        story.run_blocks(2)?;
+        story.approve(STAYER);
+        story.run_blocks(1)?;
+        story.restart(STAYER);
+        story.run_blocks(4)?;
+        assert!(story.status(STAYER)?.amendment.is_some());
+        let backup = story.world.firms[STAYER].disk.copy();
+        story.vanish(0);
+        story.ask(STAYER, Request::Approve(None))?;
+        story.run_blocks(3)?;
+        story.restore(STAYER, backup);
+        story.away.clear();
+        story.run_blocks(6)?;
+        assert_eq!(story.status(STAYER)?.amendment, None);
+        Ok(())
+    });
+}
