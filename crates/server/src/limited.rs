@@ -126,5 +126,6 @@ pub fn hide_figures(status: &mut NodeStatus) {
     (member.group, member.lanes, member.lateness) = Default::default();
     if let Some(ledger) = &mut member.ledger {
         (ledger.fuel, ledger.deposits_waiting, ledger.deposits_uncredited) = (0, 0, 0);
+        ledger.exit_fuel_lacking = 0;
     }
 }
