@@ -42,6 +42,8 @@ pub struct Invoice {
     pub ended_ms: Option<u64>,
     /// When an older wallet first earmarked an entry for it.
     pub earmarked_ms: Option<u64>,
+    /// When a thief first ended it in a book of its own, and whether adopting that was its first ending.
+    pub planted: Option<(u64, bool)>,
     /// It was open when the head before settled.
     pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
@@ -344,6 +346,7 @@ impl World {
                 let first_ms = failed_ms
                     .filter(|_| invoice.has_failed_before)
                     .or(invoice.earmarked_ms)
+                    .or(invoice.planted.filter(|it| it.1).map(|it| it.0))
                     .or(invoice.ended_ms);
                 let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
                 let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
