@@ -363,6 +363,23 @@ impl World {
                 break;
             }
         }
+        if !is_withdrawal && self.head.max_entries < 1000 {
+            self.take_the_last_entries()?;
+        }
+        Ok(())
+    }
+
+    /// Or a wallet's small splits would nearly always fit.
+    fn take_the_last_entries(&mut self) -> Verdict {
+        let (crowd, keys) = (outsider("crowd"), [key("crowd", 0).public()]);
+        self.deposit(crowd, self.head.max_entries);
+        self.run_round(&[])?;
+        while let Some(coin) = self.head.coins(crowd).into_iter().rfind(|it| it.amount > 1) {
+            let outputs = vec![Output::new(1, crowd), Output::new(coin.amount - 1, crowd)];
+            if !self.run_now(&witnessed(Body::new(vec![coin.id], outputs), keys))? {
+                break;
+            }
+        }
         Ok(())
     }
 
