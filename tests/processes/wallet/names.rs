@@ -36,7 +36,7 @@ fn with_name_server(folder: &Path) -> Vec<String> {
 }
 
 /// A URL with a name that leads to `bad`, and then to `good`.
-async fn name_for(bad: &str, good: &str) -> String {
+pub async fn name_for(bad: &str, good: &str) -> String {
     let (port, good) = (bad.rsplit(':').next().unwrap(), good.replace("http://", ""));
     let listener = TcpListener::bind(format!("127.0.0.2:{port}")).await.unwrap();
     tokio::spawn(async move {
@@ -60,7 +60,7 @@ async fn bad_gateway() -> String {
 }
 
 /// Takes the place of the firm's wallet.
-async fn restart_under_name_server(firm: &Firm, config: &Value) -> Process {
+pub async fn restart_under_name_server(firm: &Firm, config: &Value) -> Process {
     firm.process.kill();
     let file = firm.home.join("wallet.toml");
     std::fs::write(&file, toml::to_string(config).unwrap()).unwrap();

@@ -472,3 +472,33 @@ fn a_flood_of_unknown_inputs_holds_up_no_look_up_of_an_old_transfer() {
         "known issue: one caller fills the queue of old look-ups"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a lost disk's volumes stay in the store")]
+fn a_lost_disks_volumes_leave_the_store_once_a_new_disk_has_made_them_again() {
+    let mut rig = Rig::new();
+    let old = rig.labels();
+    rig.own = rig.peer.newcomer();
+    rig.own.restart();
+    rig.db().use_object_store(|| {});
+    // The member's head key has changed, so the new disk can adopt none of them.
+    rig.db().make_volumes(VolumeConfig { key: [6; 32], ..CONFIG });
+    for label in old.iter().rev() {
+        assert!(matches!(rig.db().adopt_volume(*label, &*rig.bucket).unwrap(), Filled::False(_)));
+    }
+    rig.adopt_parts();
+    rig.upload();
+    rig.tend().unwrap();
+    // As a node's audit does.
+    rig.db().audit_volumes(&rig.objects()).unwrap();
+    rig.labels().into_iter().try_for_each(|it| rig.db().discard_if_expired(it)).unwrap();
+    rig.tend().unwrap();
+    rig.assert_whole();
+    let new = rig.db().volumes();
+    let is_made_again = |round| new.iter().any(|it| it.rounds().contains(&round));
+    assert!(!new.contains(&old[0]) && old[0].rounds().all(is_made_again), "{old:?}, {new:?}");
+    assert!(
+        !rig.labels().contains(&old[0]),
+        "known issue: a lost disk's volumes stay in the store"
+    );
+}

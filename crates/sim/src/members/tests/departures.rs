@@ -2,7 +2,7 @@
 
 use headwater_format::Answer;
 use headwater_format::limits::SURELY_LISTED_DEPOSITS;
-use headwater_head::{Failure, LeaversRisk};
+use headwater_head::{Condition, Failure, LeaversRisk};
 
 use super::*;
 
@@ -242,4 +242,21 @@ fn a_leaver_that_loses_its_disk_before_the_announcement_still_takes_no_transfer(
         assert_eq!(story.ask(LEAVER, Request::Close)?, Reply::Accepted);
         story.settle().map(drop)
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leaver's node stays closing")]
+fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
+    let mut story = leaving().unwrap();
+    story.reach_step(RETIRED).unwrap();
+    story.pay().unwrap();
+    assert_eq!(story.ask(STAYER, Request::Close).unwrap(), Reply::Accepted);
+    story.settle().unwrap();
+    story.run_blocks(60).unwrap();
+    assert_eq!(story.status(STAYER).unwrap().condition, Condition::Settled);
+    assert_ne!(
+        story.status(LEAVER).unwrap().condition,
+        Condition::Closing,
+        "known issue: a leaver's node stays closing"
+    );
 }
