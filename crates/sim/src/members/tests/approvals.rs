@@ -208,3 +208,23 @@ fn a_strangers_dust_hides_no_take_back_and_voids_no_approval() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a stranger's coins void an approval")]
+fn an_approval_outlasts_a_restart_in_which_a_stranger_pays_the_fuel_key() {
+    let outlasts = |amount| -> Verdict<bool> {
+        let mut story = rekeying()?;
+        story.approve(STAYER);
+        story.run_blocks(1)?;
+        story.vanish(STAYER);
+        let gift = Entry::new(amount, address(&story.world.firms[STAYER].keys.fuel));
+        story.world.ledger.faucet(&[gift]).unwrap();
+        story.run_blocks(2)?;
+        story.away.clear();
+        story.world.start(STAYER);
+        story.run_blocks(4)?;
+        Ok(story.status(STAYER)?.amendment.is_some())
+    };
+    assert!(outlasts(10).unwrap(), "this is too much for a trace");
+    assert!(outlasts(9).unwrap(), "known issue: a stranger's coins void an approval");
+}
