@@ -121,6 +121,11 @@ impl Endpoint {
         Ok(response)
     }
 
+    /// False once its request or its reply has turned out to be long.
+    pub fn is_light(&self) -> bool {
+        self.is_light.load(Relaxed)
+    }
+
     /// The same address with connections of its own, which so depend on no other thread.
     pub fn apart(&self) -> Arc<Self> {
         Self::at(self.site.clone())

@@ -6,10 +6,15 @@
 //! Most new connections may lead to failed gateways too, in step with a balancer's other callers.
 //! So scouts are many, and leave at random times. Each asks only for the tip, and about one a block
 //! goes on to fetch the whole view, so that they cannot fill a thin link.
+//!
+//! A balancer may also give that second request to another gateway. So until a view comes, more
+//! requests for it leave at random times too, unless a long reply is already arriving.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use headwater_format::{HeadId, PublicKey, ViewQuery, pace_ms};
+use headwater_http::Endpoint;
 use headwater_lookout::Now;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -72,6 +77,11 @@ pub(crate) struct Scouts {
     queries: watch::Receiver<Option<ViewQuery>>,
     tips: Looks,
     views: Looks,
+    repeats: Looks,
+    /// Set while a scout has seen a better tip, and its view has yet to come.
+    repeat_at: Option<Instant>,
+    /// What carries each request for a view, while that is under way.
+    carriers: Vec<Weak<Endpoint>>,
     next_at: Instant,
     gap: Duration,
     /// That of the last view on the poll's connection.
@@ -91,6 +101,9 @@ impl Scouts {
             queries: queries.clone(),
             tips: Tries::new(MOST_SCOUTS),
             views: Tries::new(MOST_VIEWS),
+            repeats: Tries::new(MOST_SCOUTS),
+            repeat_at: None,
+            carriers: Vec::new(),
             next_at: Instant::now() + FIRST_GAP,
             gap: FIRST_GAP,
             to_beat: None,
@@ -99,9 +112,9 @@ impl Scouts {
 
     /// Takes each view that the poll uses.
     pub fn note(&mut self, look: &Look) {
-        (self.gap, self.to_beat) = (look.gap(), Some(look.rank()));
+        (self.gap, self.to_beat, self.repeat_at) = (look.gap(), Some(look.rank()), None);
         if Instant::now() < look.young_until() {
-            self.next_at = look.young_until();
+            (self.next_at, self.repeats) = (look.young_until(), Tries::new(MOST_SCOUTS));
             (self.tips, self.views) = (Tries::new(MOST_SCOUTS), Tries::new(MOST_VIEWS));
         }
     }
@@ -109,25 +122,36 @@ impl Scouts {
     /// Completes once a new connection has done better, and is now the poll's. Cancel-safe.
     pub async fn better(&mut self) -> Look {
         loop {
-            tokio::select! {
+            let (pace, repeat_at) = (self.gap / SCOUTS_PER_BLOCK, self.repeat_at);
+            let (call, view) = tokio::select! {
                 () = sleep_until(self.next_at) => {
-                    self.rest(self.gap / SCOUTS_PER_BLOCK);
+                    self.next_at = after_about(pace);
                     self.tips.begin(self.look(self.call.on_new_connection(), tip_query()));
+                    continue;
                 }
                 (call, tip) = self.tips.next() => {
-                    let query = self.queries.borrow().clone();
-                    if let Some(query) = query.filter(|_| tip.is_ok_and(|it| self.is_better(&it))) {
-                        self.rest(self.gap);
-                        self.tips = Tries::new(MOST_SCOUTS);
-                        self.views.begin(self.look(call, query));
+                    if tip.is_ok_and(|it| self.is_better(&it)) && let Some(view) = self.view(call) {
+                        (self.next_at, self.tips) = (after_about(self.gap), Tries::new(MOST_SCOUTS));
+                        self.repeat_at = repeat_at.or(Some(after_about(pace)));
+                        self.views.begin(view);
                     }
+                    continue;
                 }
-                (call, view) = self.views.next() => {
-                    if let Some(view) = view.ok().filter(|it| self.is_better(it)) {
-                        call.endpoint.keep();
-                        return view;
+                () = sleep_until(repeat_at.unwrap_or(self.next_at)), if repeat_at.is_some() => {
+                    self.repeat_at = Some(after_about(pace));
+                    if self.carriers.iter().filter_map(Weak::upgrade).all(|it| it.is_light())
+                        && let Some(view) = self.view(self.call.on_new_connection())
+                    {
+                        self.repeats.begin(view);
                     }
+                    continue;
                 }
+                ended = self.views.next() => ended,
+                ended = self.repeats.next() => ended,
+            };
+            if let Some(view) = view.ok().filter(|it| self.is_better(it)) {
+                call.endpoint.keep();
+                return view;
             }
         }
     }
@@ -136,8 +160,15 @@ impl Scouts {
         Instant::now() < look.young_until() || Some(look.rank()) > self.to_beat
     }
 
-    fn rest(&mut self, on_average: Duration) {
-        self.next_at = Instant::now() + on_average.mul_f64(rand::random_range(0.0..2.0));
+    /// None if the queries have ended.
+    fn view(
+        &mut self,
+        call: Call,
+    ) -> Option<impl Future<Output = (Call, Result<Look, LedgerError>)> + use<>> {
+        let query = self.queries.borrow().clone()?;
+        self.carriers.retain(|it| it.strong_count() > 0);
+        self.carriers.push(Arc::downgrade(&call.endpoint));
+        Some(self.look(call, query))
     }
 
     fn look(
@@ -158,4 +189,8 @@ impl Scouts {
 pub(crate) fn tip_query() -> ViewQuery {
     let (head, fuel) = (HeadId::default(), PublicKey([0; 32]));
     ViewQuery { head, fuel, events_after: u64::MAX, known_final: None }
+}
+
+fn after_about(on_average: Duration) -> Instant {
+    Instant::now() + on_average.mul_f64(rand::random_range(0.0..2.0))
 }
