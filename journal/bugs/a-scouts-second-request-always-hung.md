@@ -9,8 +9,11 @@ Found by a model tester, on real processes, in the fix for [a round robin](a-rou
 **Fix.** Once a better tip is known, the view is asked for again at random times, about eight a block, until one comes. No more leave while a long reply is arriving, which protects a thin link.
 Asking only for whole views would be simpler, but would multiply the load on a ledger that has merely stopped making blocks.
 
+With that the node lagged by two blocks at most, and was still paid 0. Each dispute leaves right after a view, and so met a hung gateway too. If none has been answered for two blocks,
+the newest is now repeated in the same way.
+
 **Still open.** Probes go one at a time, and each waits out its time-out. So behind such a balancer the lease can lapse, which stalls the head.
 
-**Cost.** A guard that is behind may fetch a short view several times.
+**Cost.** A guard that is behind may fetch a short view several times. A ledger that answers no dispute for two blocks gets eight a block from each guard.
 
-**Test.** `turns`, in `ledger-net`.
+**Test.** `turns` and the test of `offers.rs`, in `ledger-net`.

@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tracing::{debug, warn};
 
 use crate::call::Call;
 use crate::follow::LONGEST_RETRY;
+use crate::scouts::{LONGEST_GAP, SHORTEST_GAP, after_about};
 use crate::tries::Tries;
 use crate::wire::OfferQuery;
 use crate::{LedgerClient, LedgerError, ledger_thread};
@@ -27,6 +29,11 @@ const CONCURRENT_ROUTINE: usize = 2;
 /// A guard sends about one a block, so these fill only with connections that have died.
 const CONCURRENT_DISPUTES: usize = 8;
 const OFFER_ATTEMPTS: usize = 10;
+/// A dispute may wait for its turn until the next block.
+const ANSWER_BLOCKS: u32 = 2;
+const REPEATS_PER_BLOCK: u32 = 8;
+/// Of one dispute.
+const MOST_REPEATS: u32 = 4 * REPEATS_PER_BLOCK;
 
 type NewestDispute = Option<Arc<Transfer>>;
 
@@ -96,22 +103,44 @@ impl Outlet {
     }
 
     /// An earlier attempt runs on, as it may have a place in the ledger's queue of checks.
+    ///
+    /// A dispute follows a view at once, so a balancer that takes turns may give each to a gateway
+    /// that hangs. If none is answered in time, the newest is therefore repeated at random times.
     async fn offer_disputes(self: Arc<Self>, mut disputes: watch::Receiver<NewestDispute>) {
-        let mut tries = Tries::new(CONCURRENT_DISPUTES);
+        let [mut tries, mut repeats] = [(); 2].map(|()| Tries::new(CONCURRENT_DISPUTES));
+        let (mut repeat_at, mut repeats_left) = (None, 0);
         loop {
-            tokio::select! {
-                changed = disputes.changed() => if changed.is_err() { return },
-                () = tries.next() => continue,
-            }
-            let Some(dispute) = disputes.borrow_and_update().clone() else { continue };
+            let block = self.client.block_time().unwrap_or(LONGEST_RETRY);
+            let block = block.clamp(SHORTEST_GAP, LONGEST_GAP);
+            let due = repeat_at.filter(|_| repeats_left > 0);
+            let is_repeat = tokio::select! {
+                changed = disputes.changed() => if changed.is_err() { return } else { false },
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => true,
+                is_answered = async {
+                    tokio::select! { it = tries.next() => it, it = repeats.next() => it }
+                } => {
+                    repeat_at.take_if(|_| is_answered);
+                    continue;
+                }
+            };
+            let Some(dispute) = disputes.borrow().clone() else { continue };
             let (outlet, later) = (self.clone(), disputes.clone());
-            tries.begin(async move {
-                outlet.offer(dispute, || later.has_changed().is_ok_and(|has| !has)).await;
-            });
+            let is_wanted = move || !is_repeat && later.has_changed().is_ok_and(|has| !has);
+            let offering = async move { outlet.offer(dispute, is_wanted).await };
+            if is_repeat {
+                repeat_at = Some(after_about(block / REPEATS_PER_BLOCK));
+                repeats_left -= 1;
+                repeats.begin(offering);
+            } else {
+                repeat_at.get_or_insert(Instant::now() + ANSWER_BLOCKS * block);
+                repeats_left = MOST_REPEATS;
+                tries.begin(offering);
+            }
         }
     }
 
-    async fn offer(&self, transfer: Arc<Transfer>, is_wanted: impl Fn() -> bool) {
+    /// Returns whether the ledger answered.
+    async fn offer(&self, transfer: Arc<Transfer>, is_wanted: impl Fn() -> bool) -> bool {
         let mut backoff = Backoff::new(LONGEST_RETRY);
         for _ in 0..OFFER_ATTEMPTS {
             let is_dispute = is_dispute(&transfer);
@@ -134,10 +163,14 @@ impl Outlet {
             debug!(id = %transfer.id(), ?result, "offered a transaction");
             match result {
                 Err(error @ LedgerError::Refused(OfferError::TooLarge { .. })) => {
-                    return self.log_failure(&error);
+                    self.log_failure(&error);
+                    return true;
                 }
                 // Other refusals are routine, as all members offer the same dispute.
-                Ok(_) | Err(LedgerError::Refused(_)) => return *self.logged.lock() = None,
+                Ok(_) | Err(LedgerError::Refused(_)) => {
+                    *self.logged.lock() = None;
+                    return true;
+                }
                 Err(error) => {
                     self.log_failure(&error);
                     if is_dispute {
@@ -148,9 +181,10 @@ impl Outlet {
             }
             backoff.wait().await;
             if !is_wanted() {
-                return;
+                break;
             }
         }
+        false
     }
 
     fn log_failure(&self, error: &LedgerError) {
@@ -195,5 +229,9 @@ mod tests {
         }
         send(Some(Operation::Settle { head: HeadId::default(), last: None }));
         assert_eq!(arrivals.recv().await, Some(true));
+
+        // The gateway that has it may hang for good, so it does not wait for its time-out.
+        let again = async { while arrivals.recv().await != Some(true) {} };
+        assert!(tokio::time::timeout(std::time::Duration::from_secs(25), again).await.is_ok());
     }
 }

@@ -26,11 +26,11 @@ use crate::{LedgerClient, LedgerError, now};
 
 /// A poll that leaves at one block is answered at the next, and the poll after it a block later.
 const YOUNG_BLOCKS: f64 = 2.5;
-const SHORTEST_GAP: Duration = Duration::from_millis(200);
+pub(crate) const SHORTEST_GAP: Duration = Duration::from_millis(200);
 /// Stands for the block time until a view has come.
 const FIRST_GAP: Duration = Duration::from_secs(1);
 /// Bounds what a false block time can do.
-const LONGEST_GAP: Duration = Duration::from_secs(60);
+pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(60);
 const SCOUTS_PER_BLOCK: u32 = 8;
 const MOST_SCOUTS: usize = 2 * SCOUTS_PER_BLOCK as usize;
 const MOST_VIEWS: usize = 2;
@@ -191,6 +191,6 @@ pub(crate) fn tip_query() -> ViewQuery {
     ViewQuery { head, fuel, events_after: u64::MAX, known_final: None }
 }
 
-fn after_about(on_average: Duration) -> Instant {
+pub(crate) fn after_about(on_average: Duration) -> Instant {
     Instant::now() + on_average.mul_f64(rand::random_range(0.0..2.0))
 }
