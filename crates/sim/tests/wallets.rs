@@ -81,6 +81,13 @@ fn the_seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a stopped id's snapshot changes")]
+fn a_stopped_id_keeps_its_snapshot_whatever_a_thief_has_linked() {
+    let verdict = simulate_wallets(34_135_824).verdict;
+    assert!(verdict.is_ok(), "known issue: a stopped id's snapshot changes: {verdict:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(simulate_wallets(seed).fingerprint, simulate_wallets(seed).fingerprint);

@@ -72,14 +72,13 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
-        let (mut tasks, mut rest) = (Vec::new(), batch.rest);
+        let (mut tasks, mut is_begun, rest) = (Vec::new(), false, batch.rest);
         for request in &batch.requests {
             match self.consider(IdHash::of(&request.id), request)? {
                 Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
-                Outcome::Reply(Ok(report)) if !self.is_command => {
-                    rest = rest_after(rest, report.state)
+                Outcome::Reply(Ok(Report { state, .. })) => {
+                    is_begun |= matches!(state, State::Ended { ending: Ending::Saved(_), .. })
                 }
-                Outcome::Reply(Ok(_)) => {}
                 Outcome::Takes(task) => tasks.push(task),
             }
         }
@@ -131,6 +130,15 @@ impl<R: Rows> Engine<R> {
                 let listing = self.purse(pocket).fresh;
                 let is_sure = batch.read.is_some_and(|it| (it.1, it.2) == (pocket, listing))
                     || mutant("wallet-refuses-with-no-read");
+                // A refusal would tell the caller that none of it is paid.
+                if is_sure
+                    && is_begun
+                    && !self.is_command
+                    && !mutant("wallet-refuses-a-begun-batch")
+                {
+                    batch.rest = Some(Rest::Failed);
+                    return self.decide_batch(batch);
+                }
                 batch.read = Some((self.want_all_read(), pocket, listing));
                 return Ok(is_sure.then_some(Err(Refusal::TooLittle { has })));
             }
@@ -148,16 +156,5 @@ impl<R: Rows> Engine<R> {
         new.into_iter().try_for_each(|task| self.take(task).map(drop))?;
         let replies = std::mem::take(&mut batch.requests).into_iter().map(|it| self.request(it));
         Ok(Some(Ok(replies.collect::<io::Result<_>>()?)))
-    }
-}
-
-/// A batch with an id in this state has been taken before, maybe by a wallet that has died since.
-/// To refuse it now would tell its caller that none of it is paid.
-fn rest_after(known: Option<Rest>, state: State) -> Option<Rest> {
-    match state {
-        _ if mutant("wallet-refuses-a-begun-batch") => known,
-        State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => Some(Rest::Failed),
-        State::Ended { ending: Ending::Saved(_), .. } => known.or(Some(Rest::Open)),
-        _ => known,
     }
 }

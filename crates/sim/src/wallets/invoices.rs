@@ -292,19 +292,17 @@ impl World {
             require!(W2, reply.is_ok(), "a whole batch is taken without {}", request.id);
             self.check_reply(wallet, request, reply)?;
         }
-        let is_rest = replies.iter().flatten().any(|it| {
-            matches!(
-                it.state,
-                State::Ended { ending: Ending::Saved(_) | Ending::Unpaid(Unpaid::TooLittle), .. }
-            )
-        });
+        let is_saved =
+            |it: &Report| matches!(it.state, State::Ended { ending: Ending::Saved(_), .. });
+        let is_uncovered_rest = replies.iter().flatten().any(is_saved)
+            && requests.iter().any(|it| self.invoices.all[&it.id].was_short);
         let is_pending = |it: &Reply| matches!(it, Ok(Report { state: State::Pending(_), .. }));
         let pending = requests.iter().zip(&replies).filter(|it| is_pending(it.1));
         let pending = Vec::from_iter(pending.map(|it| it.0.id.clone()));
         for request in requests {
             let invoice = self.invoices.all.get_mut(&request.id).expect("it was sent");
-            // The rest of a batch that was begun before may fail.
-            invoice.is_promised = invoice.sendings == 1 && !is_rest;
+            invoice.is_promised = invoice.sendings == 1 && !is_uncovered_rest;
+            invoice.had_short_mate |= is_uncovered_rest;
             if pending.contains(&request.id) {
                 invoice.mates = requests.iter().map(|it| it.id.clone()).collect();
             }

@@ -100,3 +100,22 @@ fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() 
         assert_needs(rule, promise, story, is_saved);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a thief who completes a new book undoes a stop")]
+fn a_stop_stands_against_a_payment_by_a_thief_who_has_made_the_new_books_adoptions() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.serve(0).unwrap();
+    world.invoice("rent", 5);
+    let [old, new] = [MAIN, SIDE].map(|it| world.address(it));
+    world.link_as_thief(old, Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped)).unwrap();
+    world.wallets[0].engine = None;
+    world.bind_to_one_book(true).unwrap();
+    let own = Note::Memos { of: world.scope(new), heir: None, digest: None, vouches: Vouches::ALL };
+    world.link_as_thief(new, own).unwrap();
+    world.pay_as_ordered(&[owner()], new, "rent").unwrap();
+    (0..2).for_each(|wallet| world.serve(wallet).unwrap());
+    let resend = world.order_for(1, "rent", MAIN);
+    let is_stopped = has_ended(Unpaid::Stopped)(&world.engine(1).request(resend).unwrap());
+    assert!(is_stopped, "known issue: a thief who completes a new book undoes a stop");
+}

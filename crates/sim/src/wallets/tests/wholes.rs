@@ -131,3 +131,33 @@ fn the_rest_of_a_batch_that_a_dead_wallet_has_begun_fails_and_is_not_refused() {
     };
     assert_needs("wallet-refuses-a-begun-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
 }
+
+#[test]
+fn a_covered_batch_is_paid_although_one_of_its_ids_has_failed_before() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.serve(0)?;
+    [5000, 5].into_iter().zip(WAGES).for_each(|(amount, id)| _ = world.invoice(id, amount));
+    assert!(has_ended(Unpaid::TooLittle)(&world.pay(0, WAGES[0], MAIN)?));
+    world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+    world.wait(3)?;
+    assert!(is_saved(&world.look(0, WAGES[1])?));
+    Ok(())
+}
+
+#[test]
+fn a_batch_with_a_saved_id_takes_no_money_that_is_kept_for_another() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.serve(0)?;
+    world.invoice("rent", 100);
+    assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+    world.invoice(WAGES[0], 900);
+    world.invoices.all.get_mut(WAGES[0]).unwrap().created_at_ms = Some(world.wall_ms() + 4000);
+    world.request_whole(0, vec![world.order_for(0, WAGES[0], MAIN)])?;
+    world.wait(1)?;
+    world.invoice("bonus", 800);
+    world.request_whole(0, ["rent", "bonus"].map(|id| world.order_for(0, id, MAIN)).into())?;
+    world.wait(10)?;
+    assert!(is_saved(&world.look(0, WAGES[0])?));
+    assert!(has_ended(Unpaid::TooLittle)(&world.look(0, "bonus")?));
+    Ok(())
+}
