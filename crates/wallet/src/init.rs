@@ -2,6 +2,7 @@
 
 mod adoption;
 mod credited;
+mod departures;
 mod early_spends;
 mod heritage;
 mod revived_keys;
@@ -82,8 +83,18 @@ pub(crate) struct Legacy {
     incomplete: Vec<Address>,
     /// The same, by the old journals' own word.
     lacking: Vec<Address>,
+    /// By its book in this head, where nothing else is given.
+    may_follow_a_head: bool,
     /// Only a move has these.
     pub due: Vec<Due>,
+}
+
+/// How a wallet service has begun a book.
+#[derive(PartialEq)]
+enum BookStart {
+    InThisHead,
+    /// It has adopted an earlier head's ids, or its first links are gone.
+    MayFollowAHead,
 }
 
 struct OldJournal {
@@ -141,7 +152,10 @@ impl Setup {
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
         let legacy = match past {
-            Past::Unsaid => self.require_book().await.map(|()| Legacy::default())?,
+            Past::Unsaid => {
+                let may_follow_a_head = self.require_book().await? == BookStart::MayFollowAHead;
+                Legacy { may_follow_a_head, ..Legacy::default() }
+            }
             Past::Nowhere => Legacy::default(),
             Past::In(folders) => {
                 let legacy = self.legacy_in(&folders, None).await?;
@@ -154,7 +168,10 @@ impl Setup {
             }
             Past::OnAnotherLedger(folders) => self.legacy_in(&folders, None).await?,
         };
-        let pockets = self.possible_pockets(&legacy).await?;
+        let arrivals = self.check_departures(&legacy).await?;
+        let mut pockets = self.possible_pockets(&legacy).await?;
+        // Their move has checked the pockets that really had money.
+        pockets.retain(|it| !arrivals.contains(&it.0.account()));
         self.require_all_credited((&legacy, &pockets), credited, &[])?;
         self.require_no_revived_key(&legacy).await?;
         let is_first = may_be_first && self.is_first_in_head().await;
@@ -278,7 +295,7 @@ impl Setup {
             self.note_past(folder, &legacy)?;
             readers::begin(folder, is_first)?;
             let earlier = self.earlier_heads(&legacy, is_first)?;
-            if earlier.settled_ms > 0 {
+            if earlier.settled_ms > 0 || !earlier.accounts.is_empty() {
                 earlier.write(folder)?;
             }
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
@@ -318,27 +335,26 @@ impl Setup {
     }
 
     /// Only a book that a service has begun shows that somebody has said what came before it.
-    async fn require_book(&self) -> Result<()> {
+    async fn require_book(&self) -> Result<BookStart> {
         let choice = "If its accounts have paid ids in an earlier head, or it replaces other \
              accounts, add --after with the old journal or an archive, so that none is paid again. \
              If not, add --first";
-        let has_run = self.has_begun_book().await.with_context(|| {
+        let start = self.book_start().await.with_context(|| {
             format!("no member shows whether this wallet has run in this head. {choice}")
         })?;
-        ensure!(
-            has_run,
+        start.with_context(|| format!(
             "no wallet service has begun a book for these accounts in this head. {choice}. If only a key is new, \
              give that account's `address` in the file instead"
-        );
-        Ok(())
+        ))
     }
 
     /// False also if no member shows that.
     pub(crate) async fn is_first_in_head(&self) -> bool {
-        matches!(timeout(BOOK_PATIENCE, self.has_begun_book()).await, Ok(Ok(false)))
+        matches!(timeout(BOOK_PATIENCE, self.book_start()).await, Ok(Ok(None)))
     }
 
-    async fn has_begun_book(&self) -> Result<bool> {
+    /// None if no service has begun one.
+    async fn book_start(&self) -> Result<Option<BookStart>> {
         let (remotes, link) =
             (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
         let (members, verifier) =
@@ -346,23 +362,36 @@ impl Setup {
         for account in self.addresses().into_values() {
             let ask = |it: Node| async move {
                 let Some(book) = verifier.record(&it.client, account).await?.record.book else {
-                    return Ok(false);
+                    return Ok(None);
                 };
                 let links = verifier.links_after(&it.client, book, <_>::default()).await?.links;
-                let first =
-                    links.iter().filter_map(|it| it.body.link()).find(|it| !it.note.is_empty());
-                Ok(first.is_some_and(|it| !matches!(Note::read(&it.note), Some(Note::Nonce(_)))))
+                let noted =
+                    links.iter().filter_map(|it| it.body.link()).filter(|it| !it.note.is_empty());
+                let notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
+                let is_of_earlier_head = |note: &Note| match note {
+                    Note::Book { of, .. } | Note::Memos { of, .. } => of.head != self.head,
+                    _ => false,
+                };
+                Ok(match notes.first() {
+                    None | Some(Some(Note::Nonce(_))) => None,
+                    _ if notes.iter().flatten().any(is_of_earlier_head) => {
+                        Some(BookStart::MayFollowAHead)
+                    }
+                    _ => Some(BookStart::InThisHead),
+                })
             };
-            let has_run = match members.ask(ask).await {
+            let start = match members.ask(ask).await {
                 // Every id from before that is then in doubt.
-                Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => true,
+                Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => {
+                    Some(BookStart::MayFollowAHead)
+                }
                 answer => answer?,
             };
-            if has_run {
-                return Ok(true);
+            if start.is_some() {
+                return Ok(start);
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     async fn archived(

@@ -5,6 +5,7 @@
 //! Each fact is an empty file, whose name is its content. So no damage can change it.
 
 mod copies;
+mod stamp;
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
@@ -88,7 +89,9 @@ fn feed_name(account: Address, part: Part, asset: Option<Asset>) -> String {
 /// Durable on return.
 fn write(folder: &Path, fact: &str) -> Result<()> {
     create_folder(folder, headwater_files::Readers::OwnerOnly)?;
-    File::create(folder.join(fact))?.sync_all()?;
+    let file = File::create(folder.join(fact))?;
+    stamp::renew(folder)?;
+    file.sync_all()?;
     Ok(File::open(folder)?.sync_all()?)
 }
 

@@ -1,9 +1,6 @@
-//! The main ledger's record of where each account has moved from a head.
-//!
-//! A mark is an output that the owner has signed, to [`Address::mark_of_move`], with the new head's
-//! id and the start of the id of the head whose data it moves as its reference. Of two marks, the earlier counts.
+//! Checks and places each account's [`MoveMark`] on the main ledger. Of two marks, the earlier counts.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::Unspent;
@@ -13,6 +10,7 @@ use headwater_format::{
     self as format, Address, Asset, HeadId, HeadView, Operation, PublicKey, SecretKey, Transfer,
 };
 use headwater_ledger_net::{LedgerClient, Views};
+use headwater_wallet::{MarkReader, MoveMark};
 
 use crate::commands::deposit::{bid, is_given_back};
 use crate::output::Output;
@@ -20,8 +18,6 @@ use crate::output::Output;
 pub const MARK_AMOUNT: u64 = 1;
 /// So many fit in one transaction.
 pub const MARKS_AT_ONCE: usize = 64;
-
-const SOURCE_BYTES: usize = 3;
 
 /// An account, and a head that it moves from.
 pub type Departure = (HeadId, Address);
@@ -97,40 +93,27 @@ impl<'a> Marks<'a> {
     }
 
     /// A move that was cut short can go on from either of two heads, under different ids.
-    fn reference(&self) -> Vec<u8> {
-        [&self.target.0[..], &self.old_head.0[..SOURCE_BYTES]].concat()
+    fn mark(&self) -> MoveMark {
+        MoveMark::new(self.old_head, self.target)
     }
 
     async fn read(&self) -> Result<Vec<Found>> {
-        let (mut all, mut blocks) = (Vec::new(), BTreeMap::new());
+        let (mut all, mut reader) = (Vec::new(), MarkReader::new(self.ledger));
         for &departure @ (from, account) in &self.departures {
-            let (address, mut found) =
-                (account.mark_of_move(from), Found { departure, rivals: Vec::new(), height: None });
-            let entries = self.ledger.all_entries(&address, Asset::COIN).await?;
-            'blocks: for height in BTreeSet::from_iter(entries.iter().map(|it| it.height)) {
-                if let btree_map::Entry::Vacant(place) = blocks.entry(height) {
-                    place.insert(self.ledger.blocks(height).await?.into_iter().next());
+            let mut found = Found { departure, rivals: Vec::new(), height: None };
+            for (height, mark) in reader.marks(from, account).await? {
+                if mark.target == self.target {
+                    ensure!(
+                        mark == self.mark(),
+                        "a move of {account} into this head was begun with another head's data, so its \
+                         balances would count twice: run that command again to finish it"
+                    );
+                    found.height = Some(height);
+                    break;
                 }
-                let signed = blocks[&height]
-                    .iter()
-                    .flat_map(|it| &it.transactions)
-                    .filter(|it| it.transfer.is_witnessed_by(&self.owner));
-                let outputs = signed.flat_map(|it| &it.transfer.body.outputs);
-                for mark in outputs.filter(|it| it.address == address) {
-                    let Some(head) = named_head(mark) else { continue };
-                    if head == self.target {
-                        ensure!(
-                            mark.reference == self.reference(),
-                            "a move of {account} into this head was begun with another head's data, so its \
-                             balances would count twice: run that command again to finish it"
-                        );
-                        found.height = Some(height);
-                        break 'blocks;
-                    }
-                    // This move goes on from the heads that it departs from.
-                    found
-                        .rivals
-                        .extend(Some(head).filter(|it| !self.departures.contains(&(*it, account))));
+                // This move goes on from the heads that it departs from.
+                if !self.departures.contains(&(mark.target, account)) {
+                    found.rivals.push(mark.target);
                 }
             }
             all.push(found);
@@ -152,7 +135,9 @@ impl<'a> Marks<'a> {
             next = last.height + 1;
             let all = blocks.iter().flat_map(|it| &it.transactions).map(|it| &it.transfer);
             for body in all.filter(|it| it.is_witnessed_by(&self.owner)).map(|it| &it.body) {
-                traces.marked.extend(body.outputs.iter().filter_map(named_head));
+                traces.marked.extend(
+                    body.outputs.iter().filter_map(MoveMark::in_output).map(|it| it.target),
+                );
                 if let Some(Operation::Deposit(deposit)) = body.operation.as_deref()
                     && deposit
                         .entries
@@ -177,7 +162,7 @@ impl<'a> Marks<'a> {
         view: &HeadView,
     ) -> Result<Transfer> {
         let mark = |&(from, account): &Departure| format::Output {
-            reference: self.reference(),
+            reference: self.mark().reference(),
             ..format::Output::new(MARK_AMOUNT, account.mark_of_move(from))
         };
         let outputs = Vec::from_iter(missing.iter().take(MARKS_AT_ONCE).map(mark));
@@ -237,14 +222,6 @@ impl Checked<'_> {
             view = views.next().await;
         }
     }
-}
-
-fn named_head(output: &format::Output) -> Option<HeadId> {
-    output
-        .reference
-        .split_first_chunk()
-        .filter(|it| it.1.len() == SOURCE_BYTES)
-        .map(|it| HeadId(*it.0))
 }
 
 fn moved_elsewhere((from, account): Departure, to: HeadId) -> String {

@@ -190,6 +190,7 @@ async fn feed_with_an_old_since(change: impl FnOnce(&Path)) -> Vec<Value> {
     let liar = Liar::before(firm.net.client(NEXT).unwrap()).await;
     liar.tell(Lie::Hides(0..since));
     config["members"][0]["url"] = json!(liar.url);
+    wallet.process.kill();
     change(&wallet.home);
     wallet.restart_with(&config).await;
     listed(&wallet, &mut "0".into()).await
@@ -206,4 +207,55 @@ async fn an_old_since_hides_no_income_from_a_journal_that_release_0_8_has_made()
     let as_of_0_8 = |home: &Path| std::fs::remove_file(home.join("journal/earlier-heads")).unwrap();
     let items = feed_with_an_old_since(as_of_0_8).await;
     assert!(items.len() == 1, "known issue: a journal of 0.8.0 honours an old since");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_since_hides_no_income_from_a_journal_made_without_the_old_one() {
+    let make_again = |home: &Path| {
+        std::fs::remove_dir_all(home.join("journal")).unwrap();
+        run(home, "wallet init");
+    };
+    assert_eq!(names(&feed_with_an_old_since(make_again).await), ["received"]);
+}
+
+#[tokio::test]
+async fn no_journal_follows_a_head_from_which_its_account_has_moved_elsewhere() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let moving = |home: &Path| _ = run(home, &firm.move_from(0, "first"));
+    let second = firm.serve("second", &firm.config_in(1), moving).await;
+    let home = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&home, "wallet init --after ../first/journal", "has moved from head");
+    firm.close(1).await;
+    second.status_when(|it| it["condition"] == "settled").await;
+    second.process.stop().await.unwrap();
+    let after = |wallet| format!("wallet init --after ../{wallet}/journal --credited desk");
+    assert_fails(&home, &after("first"), "has moved from head");
+    let archive = firm.folder.path().join("archive");
+    firm.run_in(1, &format!("archive save {}", archive.display())).unwrap();
+    run(&home, &format!("{} --after ../archive", after("second")));
+}
+
+#[tokio::test]
+async fn new_money_is_received_from_an_address_that_was_former_before_the_move() {
+    let mut firm = firm_with_heads(2).await;
+    let (old, new) = (firm.account, Address::owner_only(new_key(&firm, "new.key").public()));
+    firm.pay("any", 1).await;
+    firm.process.stop().await.unwrap();
+    firm.run_in(0, &format!("rekey {old} --book {new} --key {}", firm.owner_key())).unwrap();
+    firm.config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    firm.restart_with(&firm.config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &firm.config_in(1), after).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    firm.net.pay(NEXT, Output::new(500, old)).await.unwrap();
+    let pay_on = format!("pay {new} 500 --from {old} --key {} --own-member", firm.owner_key());
+    firm.run_in(1, &pay_on).unwrap();
+    let has_it = |it: &Value| it["payments"][0]["amount"] == "500";
+    wallet.until(Method::GET, "/v1/incoming", &Value::Null, has_it).await;
+    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
 }

@@ -68,3 +68,29 @@ async fn a_reload_ends_an_order_that_a_partner_has_handed_over() {
         assert_eq!(ending(&second, id).await, "cancelled");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a standby goes by an order's old token")]
+async fn a_standby_cancels_no_order_that_its_partner_has_had_again_with_a_new_token() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let (mut config, shop) = with_token(&firm, json!({}));
+    let mut first = firm.serve("first", &config, init).await;
+    first.pay("early", 1).await;
+    let second = firm.serve("second", &config, |home| _ = run(home, "wallet init")).await;
+    second.pay("later", 1).await;
+    liar.tell(Lie::DropsPayments);
+    submit_with(&mut first, &shop, "resent").await;
+    submit_with(&mut first, &shop, "left").await;
+    config["partner"] = json!({ "url": *second.url.lock().unwrap(), "token_file": "../token" });
+    first.restart_with(&config).await;
+    second.status_when(|it| it["pending"] == 2).await;
+    assert_eq!(second.submit("resent", 900).await["status"], "pending");
+    config["api"] = firm.config["api"].clone();
+    first.restart_with(&config).await;
+    // The standby hands its verdicts over in order, so this one comes last.
+    assert_eq!(ending(&second, "left").await, "cancelled");
+    liar.tell(Lie::None);
+    let status = ending(&second, "resent").await;
+    assert!(status == "saved", "known issue: a standby goes by an order's old token");
+}

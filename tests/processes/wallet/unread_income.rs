@@ -129,3 +129,34 @@ async fn a_token_of_the_file_is_a_reader_even_if_it_has_only_a_sub_account() {
     firm.stop_at_the_end().await;
     assert_both_fail(&firm, "refused", "a reader of /v1/incoming");
 }
+
+#[tokio::test]
+async fn a_backup_that_is_restored_in_place_does_not_speak_for_readers() {
+    let (firm, ..) = firm_of_two_heads().await;
+    let files = || {
+        let all = std::fs::read_dir(firm.home.join("journal/readers")).unwrap();
+        Vec::from_iter(all.map(|it| it.unwrap().path()))
+    };
+    let backup = files();
+    read_to_the_end(&firm, "").await;
+    let newer = files().into_iter().filter(|it| !backup.contains(it));
+    firm.crash_and(|_| newer.for_each(|it| std::fs::remove_file(it).unwrap())).await;
+    firm.crash().await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "restored from a backup");
+}
+
+#[tokio::test]
+async fn a_standby_follows_a_move_though_nobody_has_read_an_empty_sub_account() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "").await;
+    firm.process.stop().await.unwrap();
+    let standby = firm.home_with("standby", &config);
+    assert_fails(&standby, INIT, "has asked for");
+    run(&firm.home_with("next", &config), &firm.move_from(0, "first"));
+    run(&standby, INIT);
+}

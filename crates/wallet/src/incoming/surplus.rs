@@ -45,7 +45,7 @@ impl Tally {
                 let is_own = |it: &Address| {
                     it.number == address.number && self.ends.contains_key(&it.account())
                 };
-                if !is_change && from.iter().all(is_own) {
+                if !is_change && (from.iter().all(is_own) || address.is_carried_by(&from)) {
                     let new = self.surplus.get(&entry).copied().unwrap_or(0);
                     pot.credited += sum.saturating_sub(new.into());
                 }
@@ -94,16 +94,23 @@ impl Feed<'_> {
             let snapshot = item.at.snapshot;
             // Sweeps by memos have a rule of their own.
             let is_by_hand = self.service.core.members.verifier.has_only_links_from(snapshot);
-            let mut ended = self.sources.iter().filter(|it| is_by_hand && it.1 < snapshot);
-            let is_late = ended.any(|it| item.is_sweep_from(it.0.account()));
+            let is_late = is_by_hand
+                && self.ends().any(|(from, end)| end < snapshot && item.is_sweep_from(from));
             let surplus = if is_late { self.surplus_in(&item).await? } else { 0 };
             split.extend(item.with_new_money(surplus));
         }
         Ok(split)
     }
 
+    /// Each address with the last snapshot of its feed. One of an earlier head has had none here.
+    fn ends(&self) -> impl Iterator<Item = (Address, u64)> {
+        let earlier = self.account.earlier_formers.iter().map(|it| (*it, 0));
+        let earlier = earlier.filter(|it| self.left_out.iter().any(|out| out.account() == it.0));
+        earlier.chain(self.sources.iter().map(|it| (it.0.account(), it.1)))
+    }
+
     async fn surplus_in(&self, sweep: &Incoming) -> Result<u64> {
-        let mut ends = BTreeMap::from_iter(self.sources.iter().map(|it| (it.0.account(), it.1)));
+        let mut ends = BTreeMap::from_iter(self.ends());
         // With no known end, all that comes from such an address counts as credited.
         for former in &self.left_out {
             ends.entry(former.account()).or_insert(u64::MAX);

@@ -33,10 +33,11 @@ impl Setup {
     }
 
     pub(super) fn earlier_heads(&self, legacy: &Legacy, is_first: bool) -> Result<EarlierHeads> {
+        let follows = legacy.settled_ms > 0 || legacy.may_follow_a_head;
         let mut new = EarlierHeads {
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
-            accounts: self.addresses().into_values().collect(),
+            accounts: self.addresses().into_values().filter(|_| follows).collect(),
             due: legacy.due.clone(),
         };
         for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {

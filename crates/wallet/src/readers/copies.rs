@@ -11,10 +11,11 @@ use anyhow::Result;
 use headwater_files::{Readers, create_folder};
 use headwater_format::hash_of;
 
-use super::{FOLDER, Facts, write};
+use super::{FOLDER, Facts, stamp, write};
 
 const FIRST: &str = "first";
 const HAS_PARTNER: &str = "has-partner";
+const RESTORED_IN_PLACE: &str = "restored-in-place";
 /// An id follows each of these two.
 const IS: &str = "is.";
 const KNOWS: &str = "knows.";
@@ -29,15 +30,21 @@ pub fn begin(journal: &Path, is_first: bool) -> Result<()> {
     if is_first { write(&folder, FIRST) } else { Ok(()) }
 }
 
-/// Returns the journal's id. A restored backup gets a new one, as it lacks the readers that came since.
+/// Returns the journal's id. A restored backup lacks the readers that came since, so it gets a new
+/// one, or is marked if it has kept its folder.
 pub(super) fn take_up(folder: &Path, has_partner: bool) -> Result<String> {
+    let is_intact = stamp::is_intact(folder)?;
     let (id, facts) = (id_of(folder)?, Facts::read(folder)?);
+    if !is_intact && facts.after(IS).any(|it| it == id) {
+        write(folder, RESTORED_IN_PLACE)?;
+    }
     if facts.after(IS).next().is_none() {
         write(folder, &knows(None))?;
     }
     write(folder, &format!("{IS}{id}"))?;
     for original in facts.after(IS).filter(|it| *it != id) {
         fs::rename(folder.join(format!("{IS}{original}")), folder.join(knows(Some(original))))?;
+        stamp::renew(folder)?;
         fs::File::open(folder)?.sync_all()?;
     }
     if has_partner {
@@ -67,7 +74,7 @@ pub fn why_unknown(facts: &Facts) -> Option<&'static str> {
         Some("a release before 0.9.0 has served it, which noted no readers")
     } else if facts.0.contains(HAS_PARTNER) && (lacks_one || given.len() < 2) {
         Some("the wallet had a partner, and not every journal of the two is given as --after")
-    } else if lacks_one {
+    } else if lacks_one || facts.0.contains(RESTORED_IN_PLACE) {
         Some("its journal was restored from a backup")
     } else if !facts.0.contains(FIRST) {
         Some("no journal that is given is known to be the wallet's first in that head")
