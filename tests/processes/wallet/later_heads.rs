@@ -15,18 +15,18 @@ use super::liar::{Liar, Lie};
 use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use crate::support::*;
 
-async fn firm_with_heads(count: usize) -> Firm {
+pub async fn firm_with_heads(count: usize) -> Firm {
     Firm::prepare_in(Spec { heads: vec![2; count], ..spec(2) }, FUNDS).await.started().await
 }
 
-fn new_key(firm: &Firm, name: &str) -> SecretKey {
+pub fn new_key(firm: &Firm, name: &str) -> SecretKey {
     let key = SecretKey::generate();
     write_key(&firm.folder.path().join(name), &key).unwrap();
     key
 }
 
 /// It has replaced its account's key, and its first head has settled.
-async fn rekeyed_firm(heads: usize) -> Firm {
+pub async fn rekeyed_firm(heads: usize) -> Firm {
     let mut firm = firm_with_heads(heads).await;
     let key = new_key(&firm, "new.key").public();
     firm.run_in(0, &format!("rekey {} --new-key {key} --key {}", firm.account, firm.owner_key()))

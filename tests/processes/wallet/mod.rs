@@ -46,6 +46,7 @@ mod stops;
 mod sub_accounts;
 mod thieves;
 mod undated_orders;
+mod unfinished_moves;
 mod unread_income;
 
 use std::collections::BTreeMap;

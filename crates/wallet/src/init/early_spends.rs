@@ -26,7 +26,8 @@ impl Setup {
         let Some(last) = last else { return Ok(()) };
         let [after, all] = [last + 1, 1].map(|it| write_incoming(Cursor::start_of(it), self.head));
         bail!(
-            "`accounts.{name}` has spent in this head already, last in snapshot {last}. Its replaced key \
+            "`accounts.{name}` has spent in this head already, or may have in history that is gone, up \
+             to snapshot {last}. Its replaced key \
              may have paid money in and taken it back, to have that credited. Put `feed_from = \"{after}\"` \
              into its table in each wallet's file, and credit from a statement only what it still had \
              after that snapshot. If every spend was your own, put `feed_from = \"{all}\"`"
@@ -53,7 +54,12 @@ impl Setup {
                     last = spend.map(|it| it.cursor.snapshot).or(last);
                     page.through + 1
                 }
-                Err(error) => first_kept(&error).filter(|it| *it > from).ok_or(error)?.snapshot,
+                Err(error) => {
+                    let kept = first_kept(&error).filter(|it| *it > from).ok_or(error)?.snapshot;
+                    // A gap may hide a spend, and a member may show those rounds to the feed later.
+                    last = Some(end.min(kept - 1));
+                    kept
+                }
             };
         }
         Ok(last)
