@@ -1,8 +1,8 @@
 //! A firm leaves nothing behind for those who stay to take, and no stranger can keep it from going.
 
-use headwater_format::Answer;
 use headwater_format::limits::SURELY_LISTED_DEPOSITS;
-use headwater_head::{Condition, Failure, LeaversRisk};
+use headwater_format::{Answer, Body, Output, encode};
+use headwater_head::{Condition, Failure, LeaversRisk, Sender};
 
 use super::*;
 
@@ -259,4 +259,38 @@ fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
         Condition::Closing,
         "known issue: a leaver's node stays closing"
     );
+}
+
+/// Whether the leaver says `saved` for a payment from after the agreement, which a client keeps
+/// resending while it starts. `start` gets a backup from before the approval.
+fn vouches_while_it_starts(start: fn(&mut Story, FakeDisk)) -> Verdict<bool> {
+    let mut story = leaving()?;
+    let backup = story.world.firms[LEAVER].disk.copy();
+    story.reach_step(2)?;
+    let (coin, _) = *story.clients.coins.iter().find(|it| it.1 == STAYER).expect("it has coins");
+    let key = &story.world.firms[STAYER].keys.funds;
+    let payment = Body::new(vec![coin], vec![Output::new(COIN, address(key))]).sign([key]);
+    let mut tickets = 0..;
+    let mut is_saved_at = |firm, world: &mut World| {
+        for ticket in tickets.by_ref().take(2_000) {
+            let transfers = vec![(ticket, encode(&payment).into())];
+            world.tell(firm, Event::Submit { transfers, sender: Sender::default() });
+            world.run_us(BLOCK_US / 1_000);
+        }
+        assert!(!world.answers.is_empty());
+        world.answers.drain(..).any(|it| it.0 == firm && matches!(it.2, Answer::Saved { .. }))
+    };
+    assert!(is_saved_at(STAYER, &mut story.world));
+    start(&mut story, backup);
+    let vouches = is_saved_at(LEAVER, &mut story.world);
+    assert!(story.step() == 2 && story.world.exposed.contains(&LEAVER));
+    Ok(vouches)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restored leaver vouches")]
+fn a_leaver_that_is_put_back_from_a_backup_vouches_for_no_later_payment() {
+    assert!(!vouches_while_it_starts(|story, _| story.restart(LEAVER)).unwrap());
+    let vouches = vouches_while_it_starts(|story, backup| story.restore(LEAVER, backup)).unwrap();
+    assert!(!vouches, "known issue: a restored leaver vouches");
 }
