@@ -50,6 +50,7 @@ How one member gets every coin back, also when all heads close at once.
 - [What broke with 3,000 real processes](decisions/mass-exit.md)
 - [The ledger starts from a snapshot](decisions/the-ledgers-start.md)
 - [Threads on demand](decisions/threads-on-demand.md)
+- [Revoking a key on the main ledger](decisions/revoking-a-key-on-the-ledger.md)
 
 ### The wait for a save
 
@@ -101,6 +102,8 @@ A member that is three machines.
 - [One commit, or one trip to the watchtower, for each step](decisions/a-groups-step.md)
 - [A leader uploads each round once](decisions/relaying-entries.md)
 - [A slow leader, and a slow member](decisions/a-slow-leader.md)
+- [A failed hand-over spent its heir's turn](bugs/a-failed-hand-over-spent-a-turn.md)
+- [Slow followers kept deposing each leader](bugs/slow-followers-kept-deposing-the-leader.md)
 
 ### Storage and history
 
@@ -131,6 +134,7 @@ What a caller is told, and what it may ask.
 - [What one run of `pay` costs](decisions/a-commands-cost.md)
 - [Pages that say what is so](decisions/truthful-pages.md)
 - [Serving books and sub-accounts](decisions/serving-books-and-sub-accounts.md)
+- [Which defaults of commands and libraries are unsafe](decisions/defaults-of-commands-and-libraries.md)
 
 ### The wallet
 
@@ -147,6 +151,7 @@ The entries before the book describe the wallet of earlier releases, and why it 
 - [The wallet service on a book](decisions/the-wallet-on-a-book.md)
 - [A faster wallet](decisions/a-faster-wallet.md)
 - [One type for the manifests that a process knows](decisions/one-known-manifest.md)
+- [The wallet's defaults](decisions/the-wallets-defaults.md)
 
 ### Trading and changing a head
 
@@ -158,6 +163,7 @@ Assets, swaps, new members, new releases, and the next head.
 - [A successor: one command that moves a firm](decisions/a-successor.md)
 - [Lists of withdrawals](decisions/lists-of-withdrawals.md)
 - [Staged upgrades](decisions/staged-upgrades.md)
+- [A take-back leaves a trace on the ledger](decisions/a-trace-of-a-take-back.md)
 
 ### Testing
 
@@ -178,6 +184,8 @@ How the promises are checked, and what each check found.
 - [The clearing day](decisions/the-clearing-day.md)
 - [Liars, trades and amendments on record](decisions/liars-trades-and-amendments-on-record.md)
 - [The record of the release](decisions/the-record-of-the-release.md)
+- [Simulating the verifier](decisions/simulating-the-verifier.md)
+- [Stories in the checker](decisions/the-checkers-stories.md)
 
 ### What was left
 
@@ -259,6 +267,13 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A restored node took former members for every peer, and closed](bugs/former-members-counted-as-every-peer.md)
 - [Processes that missed the switch for good](bugs/processes-that-missed-the-switch.md)
 - [The early guard had only the replaced fuel key](bugs/the-early-guard-had-the-replaced-fuel-key.md)
+- [An order that was on no disk got 200](bugs/a-200-for-an-order-on-no-disk.md)
+- [A forged number put off the header that a new disk owes](bugs/a-forged-number-put-off-the-owed-header.md)
+- [A made-up edition in a kit disarmed a node or watchtower](bugs/a-made-up-edition-in-a-kit.md)
+- [A round robin kept a guard blind](bugs/a-round-robin-kept-a-guard-blind.md)
+- [A watchtower gave up on read errors at its start](bugs/a-watchtower-gave-up-at-its-start.md)
+- [`exit` gave up at a busy or lagging gateway](bugs/exit-gave-up-at-a-busy-gateway.md)
+- [Low fuel refused an order to close](bugs/low-fuel-refused-an-order.md)
 
 ### Disks that fail or hang
 
@@ -329,6 +344,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A refused transfer was saved after a restart or a hand-over](bugs/refused-then-saved.md)
 - [After a crash, `saved` needed the peers again](bugs/saved-needs-peers-after-a-crash.md)
 - [A chained `pending` transfer ended as `history_gone`](bugs/chained-pending-ends-unknown.md)
+- [A backlog of expired `pending` transfers stalled the head](bugs/an-expired-backlog-stalled-the-head.md)
 
 ### Groups
 
@@ -401,6 +417,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A kept balance could be read from two indexes](bugs/kept-balance-from-two-indexes.md)
 - [Old history filled the disk while the store was away](bugs/old-history-filled-the-disk.md)
 - [The object store's client stayed at a failed gateway](bugs/the-store-stayed-at-a-failed-gateway.md)
+- [A move ignored the store's checkpoint](bugs/a-move-ignored-the-stores-checkpoint.md)
+- [A node with a store still grew in memory](bugs/memory-with-a-store-still-rose.md)
+- [One caller fills the queue of old look-ups](bugs/one-caller-fills-the-queue-of-old-look-ups.md)
+- [One unreadable object stopped all volumes](bugs/one-cold-object-stopped-all-volumes.md)
+- [Peers cannot stand in for a volume](bugs/peers-cannot-stand-in-for-a-volume.md)
 
 ### Amendments and trades
 
@@ -423,6 +444,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Fuel was judged by only one of two dispute fees](bugs/fuel-judged-by-one-fee.md)
 - [Nobody can fetch from a leaver after the turn](bugs/nobody-fetches-from-a-leaver.md)
 - [Version 1 receipts and a store's archive failed after an amendment](bugs/old-papers-after-an-amendment.md)
+- [`HeadwaterHalted` paged a firm that had left](bugs/a-firm-that-had-left-was-paged.md)
+- [A firm that had yet to join said that it closes the head](bugs/a-joiner-said-that-it-closes.md)
+- [A firm that had left closed a head whose members were waiting](bugs/a-leaver-closed-a-waiting-head.md)
+- [A leaver that lost its disk took transfers again](bugs/a-wiped-leaver-took-transfers.md)
+- [Receipts went by an announced manifest](bugs/receipts-went-by-an-announced-manifest.md)
 
 ### Changes of an account's key
 
@@ -456,6 +482,13 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A replaced key spends in the next head, and on the main ledger](bugs/a-replaced-key-came-back.md)
 - [A stolen key's money could not all be rescued](bugs/a-stolen-keys-money-could-not-all-be-rescued.md)
 - [An old record passed for a change of key](bugs/an-old-record-passed-for-the-present.md)
+- [`rekey --book` took a closed book for an adopted one](bugs/a-closed-book-was-taken-for-adopted.md)
+- [A replaced key forged income in the next head](bugs/a-replaced-key-forged-income-in-the-next-head.md)
+- [A stolen key faked a deposit under the account's id](bugs/a-stolen-key-faked-a-deposit.md)
+- [A thief could hold off the revocation of its key](bugs/a-thief-held-off-its-revocation.md)
+- [A thief undid a stop in a new book](bugs/a-thief-undid-a-stop-in-a-new-book.md)
+- [A thief's early links changed an ending](bugs/a-thiefs-early-links-changed-an-ending.md)
+- [A thief's note lengthened a former address's feed](bugs/a-thiefs-note-lengthened-a-feed.md)
 
 ### The wallet and its ids
 
@@ -522,6 +555,27 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Orders held the wrong money](bugs/orders-held-the-wrong-money.md)
 - [Resends drained a token's rate](bugs/resends-drained-a-tokens-rate.md)
 - [Some orders never got a turn](bugs/some-orders-never-got-a-turn.md)
+- [A backup that was copied over a journal passed its seal](bugs/a-backup-passed-the-seal.md)
+- [A batch that was half paid was refused as never taken](bugs/a-begun-batch-was-refused-whole.md)
+- [A former address got a new feed in the next head](bugs/a-former-address-got-a-feed-in-the-next-head.md)
+- [In a journal, a read error meant that a file was not there](bugs/a-journals-read-error-meant-no-file.md)
+- [A gateway that lagged but moved confirmed replaced head keys](bugs/a-lagging-gateway-confirmed-old-keys.md)
+- [A later journal forgot which ids it lacked](bugs/a-later-journal-forgot-what-it-lacked.md)
+- [A member that invents money, or shows a gone offer, kept an order waiting](bugs/a-liar-kept-an-order-waiting.md)
+- [A move did not know of a reader, and left its income behind](bugs/a-move-did-not-know-a-reader.md)
+- [A move that stopped early was forgotten by the next](bugs/a-move-that-stopped-early-was-forgotten.md)
+- [A pruned archive made a book look empty](bugs/a-pruned-archive-made-a-book-look-empty.md)
+- [A reused address's feed listed only 16,384 entries](bugs/a-reused-addresss-feed-was-cut-short.md)
+- [Upgrading a pair one wallet at a time voided limited tokens' cursors](bugs/a-rolling-upgrade-voided-limited-cursors.md)
+- [An account's `since` outlived its head](bugs/a-since-outlived-its-head.md)
+- [A wallet's status, metrics and list of sub-accounts showed only the coin](bugs/a-wallets-status-showed-only-the-coin.md)
+- [A whole batch was taken on invented money](bugs/a-whole-batch-was-taken-on-invented-money.md)
+- [A journal of 0.6.0 made a stranger's address the firm's](bugs/an-old-journal-listed-a-stranger.md)
+- [A pending order was paid after its token was taken out of the file](bugs/an-order-outlived-a-token-of-the-file.md)
+- [An undated order failed after a settlement, and was paid in the next head](bugs/an-undated-order-failed-and-was-paid.md)
+- [One customer's cancellations made the wallet busy for all](bugs/cancellations-took-the-room-of-all.md)
+- [Accounts that were behind each fetched every round](bugs/late-accounts-each-fetched-every-round.md)
+- [Three slips got past a move's checks](bugs/three-slips-past-a-moves-checks.md)
 
 ### Deposits and withdrawals
 
@@ -548,6 +602,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Rounds went by a height of the ledger that had long passed](bugs/an-old-height-decided.md)
 - [An unpaid list keeps later withdrawals from `final`](bugs/an-unpaid-list-hides-later-payouts.md)
 - [A second `claim --lists` ended before the payout was final](bugs/claimed-lists-were-not-final.md)
+- [`deposit` waited at a cut-off node](bugs/a-deposit-waited-at-a-cut-off-node.md)
+- [A member called a withdrawal final](bugs/a-member-called-a-withdrawal-final.md)
+- [A withdrawal of another chain read `final`](bugs/a-withdrawal-of-another-chain-read-final.md)
+- [An unpaid list kept later withdrawals from `final`](bugs/an-unpaid-list-kept-later-withdrawals-from-final.md)
+- [`claim --lists` succeeded with lists unpaid](bugs/claim-left-lists-unpaid.md)
 
 ### Commands, clients and statements
 
@@ -592,6 +651,16 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [camt.053 gave a line two names, and two statements one](bugs/names-in-camt-053.md)
 - [A statement took its payment ids from another head](bugs/payment-ids-from-another-head.md)
 - [Statements lacked the payout, so a moved balance counted twice](bugs/statements-lacked-the-payout.md)
+- [A change of a customer's token was sent twice](bugs/a-change-of-token-was-sent-twice.md)
+- [A node's last balance lacked returned offers](bugs/a-nodes-last-balance-lacked-returned-offers.md)
+- [A payout was dated by the last snapshot](bugs/a-payout-was-dated-by-the-last-snapshot.md)
+- [A cut-off node that was quick hid a sound one that was slow](bugs/a-quick-cut-off-node-hid-a-slow-one.md)
+- [A withdrawal's line named the wrong payee](bugs/a-withdrawals-line-named-the-wrong-payee.md)
+- [An edited line verified](bugs/an-edited-line-verified.md)
+- [An outside owner read "paid out" too soon](bugs/an-outside-owner-read-paid-out-too-soon.md)
+- [An unreadable payment record was passed over](bugs/an-unreadable-payment-record-was-passed-over.md)
+- [Commands went by a manifest that was only announced](bugs/commands-went-by-an-announced-manifest.md)
+- [One member could end a statement's period](bugs/one-member-ended-a-period.md)
 
 ### Status, limits and connections
 
@@ -639,6 +708,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Reading the supply kept offers out of the ledger](bugs/the-supply-kept-offers-out.md)
 - [Some troubles were easy to miss, and the overview could not read 0.7.0](bugs/troubles-that-were-easy-to-miss.md)
 - [One head's waiting `Amend`s froze the ledger](bugs/waiting-amends-froze-the-ledger.md)
+- [A restarted node was once gone](bugs/a-restarted-node-was-once-gone.md)
+- [Three of the ledger's reads walked its state](bugs/ledger-reads-walked-the-state.md)
+- [The ledger never read its old records](bugs/the-ledger-never-read-its-old-records.md)
 
 ### Tests and docs that were wrong
 
@@ -651,3 +723,5 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [The simulator's operator missed two refuellings](bugs/the-simulators-operator-missed-two-refuellings.md)
 - [The audit let a rival pair go with no winner](bugs/rivals-with-no-winner.md)
 - [Two browser tests failed now and then](bugs/two-browser-tests-that-failed-now-and-then.md)
+- [A group's test needed a quick restart](bugs/a-group-test-needed-a-quick-restart.md)
+- [Bugs where the fixes for 0.9.0 met](bugs/where-the-fixes-met.md)

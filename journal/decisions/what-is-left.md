@@ -8,37 +8,39 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ### Fixes that no tester has tried
 
-Groups' time-outs and orders, clients' fail-over, the pages, history's chores, read errors, payment files, settlements and statements on a member's word, ids across a move, `whole` batches and turns,
-and each fix of a tester's find in an earlier fix. The book's rules for false listings and thieves' notes met only the scripts that first showed them.
+The pages, in a browser. A full disk. Stores' checkpoints in a move, the ledger's check of its journal, and shared rounds for late webhooks. Peers' and mates' extreme numbers, on real processes.
+Fetching from a leaver, a joiner's watchtower, a close through a mate that cannot lead, and the 202 of an order. The second fixes of the scouts, of a take-back's trace, of `whole` batches and of moves.
+
+`wallet move` is the weakest part. Each of its testers has found new losses, and its rules run in no simulator. What a journal knows of earlier heads is in four files of its own, which a new journal lacks. In the book, it would reach every journal.
 
 ### Checks that ask too little
 
-Most new tests were written with their fixes, and were not run without them.
+Many new tests were written with their fixes, and were not run without them. Each bug's file says which.
 
 | Check | What it can hide |
 |---|---|
-| The simulator, the checker and the bench order each close with `least_snapshot` 0. | A plain close that is wrongly refused. |
-| `endpoints` and `towers_word` no longer assert "certified, but not held". | A hold with no lease. |
-| The wallets' simulator accepts no balance for over 130 entries, and `saved` for a thief's copy at a journal that has had a gap. It still imitates the verifier. | Wrong balances and endings. |
-| That simulator trusts the engine's date for orders after a settlement, allows `Settled` for any undated cancellation, and lets any earlier batch excuse `insufficient_funds`. | Orders that stay pending, or fail wrongly. |
-| The test of `rekey --book` moves no paid account to another wallet's book. | An id paid twice. |
-| Three tests of a wallet with no ledger now use an `own` member. | Another firm's lies in an outage. |
-| No test covers freeing a full disk, telling a linked node of a switch, a wallet behind a balancer, a new account's tokens, or a real 0.8.0 folder from the middle of an amendment or a close. | Those fixes being undone. |
-| Checks that 0.8.0 loosened are not all restored: `--former` and `--since` on processes, late addresses in feeds, the simulator's excuse for pending links, `rivals.rs`, and `failed-seeds.txt`. | Ids paid twice, skipped income, and stalls. |
+| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
+| `failed-seeds.txt` no longer replays its failures. | Those bugs coming back. |
+| The simulator changes no group's members. | Amendments with groups, and traces there. |
+| The test of old connections takes the best of up to eight trials. | A guard that is only sometimes blind. |
+| The restored checks of pending links and of `rivals.rs` were not shown to fail. | Their own stalls. |
+| Two successors of `formers.rs` are weaker: a thief's memo needs `--disowned`, and the one for 0.6.0 checks only the feed. | A stranger's memos ending ids. |
+| `stored_files.rs` makes `open` and `stat` fail, and not `read`. It has no volumes, groups or staged programs. | Errors that become defaults. |
+| No test covers freeing a full disk, or 0.8.0's programs on a ledger with revocations. | Those being undone. |
 
 ### Leads
 
 | Part | Lead |
 |---|---|
-| Closes | A node or watchtower believes a later edition in a kit in its own folder. A forged high number on an empty disk makes `least_to_publish` huge. A proposal to end cannot be taken back. |
-| Amendments | Two that are approved before either is announced can share a key. A watchtower never learns a proposed fee. `HeadwaterHalted` pages for a firm that has left. |
-| Clients | On a busy machine, one delivery of a shared Python client still took over 5 s to leave a cut-off node. |
-| Tokens | With several URLs, a slow copy of `issue_token` or `revoke_token` can follow a later call. |
-| Wallets | A thief with both keys may lengthen a former address's feed. A liar that shows a gone offer keeps its order waiting. `own_urls` is filled only at the start. Journals of 0.6.0 list strangers as former addresses. |
-| Commands | `withdraw` with no id takes `final` on the member's word, as `statement` does the horizon. An old `rekey` file can pass at a liar. |
-| Moves | A head that got only empty balances counts as void. A stranger who pays the carrier may confuse arrears. `init --after` can miss a replaced key if it has no archive. |
-| Readers | The wallet's journal uses `Path::exists`, and `Volume::read` drops errors. Records that a follower copies become defaults if they do not decode. |
-| The ledger | A view walks all of a head's open deposits, and a look-up by tag the queue, under the lock. |
+| Closes | A proposal to end cannot be taken back. An order whose fuel came as 100 tiny entries did not settle. Behind a relay that held connections open, a third node lost the ledger, perhaps to the scouts. |
+| Amendments | Two that are approved before either is announced can share a key. `--despite-pending` skips the second look for a joiner's `rekey`. |
+| Keys | With no coin from anyone, spam can delay a revocation. `wallet move` and the libraries revoke nothing. |
+| Wallets | A pair split one `whole` batch with mixed dates. A token with no `accounts` can send `rest`. Withdrawals with no known number still go by a header. |
+| Moves | A `former` that is listed late. A move from another member's data folder seems to trust its checkpoint. |
+| Commands | `trade` and `amend` at a cut-off node. `send` fails if it is run again after a settlement. |
+| History | 29 double spends of old inputs got `input_missing` under faults of the store. A node that was restored after a settlement gave 7 receipts that a tester's checker refused. |
+| Readers | Records that a follower copies become defaults if they do not decode. A watchtower takes a damaged newest slot for a torn one. |
+| The ledger | A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places
 
