@@ -52,7 +52,7 @@ impl Plan {
         candidate: &Candidate,
         height: u64,
     ) -> Result<Self, OfferError> {
-        state.check_spend(candidate, height)?;
+        state.check_money(candidate, height)?;
         Ok(Self {
             height,
             head_id: candidate.head().unwrap_or_default(),
@@ -67,6 +67,7 @@ impl Plan {
         height: u64,
         takes_the_rest: bool,
     ) -> Result<Self, OfferError> {
+        state.check_revocation(candidate, height)?;
         let plan = Self { is_void: false, ..Self::without_effect(state, candidate, height)? };
         let mut planner = Planner { state, candidate, takes_the_rest, plan };
         if let Some(operation) = candidate.operation() {
@@ -83,7 +84,7 @@ impl Plan {
         for &input in transfer.body.money_inputs() {
             state.set_entry(input, None);
         }
-        if let Some(rekey) = transfer.body.rekey() {
+        if let Some(rekey) = transfer.body.rekey().filter(|_| !self.is_void) {
             state.revoke(rekey.account, height);
         }
         let payouts: Vec<_> = (self.payouts.into_iter())

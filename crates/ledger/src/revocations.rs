@@ -47,13 +47,21 @@ pub(crate) fn split(Transfer { body, witnesses }: &Transfer) -> Option<(Transfer
 impl State {
     /// The rules of a transfer's inputs and witnesses, for the block at `height`.
     pub fn check_spend(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
-        let find = |id: &_| Some(headwater_format::HeadEntry::from(self.entries.get(id)?.entry));
-        let (scope, record) = (HeadId::of_ledger(self.ledger), |it: &_| self.account(it, height));
-        let check = |it: &Transfer| check_spend_in_head(it, scope, height, find, record);
-        if let Some((bare, fee)) = split(&candidate.transfer) {
-            return check(&bare).and_then(|()| check(&fee));
+        self.check_revocation(candidate, height)?;
+        self.check_money(candidate, height)
+    }
+
+    /// Those of the owner's part, if it is a revocation.
+    pub fn check_revocation(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
+        split(&candidate.transfer).map_or(Ok(()), |(bare, _)| self.check_part(&bare, height))
+    }
+
+    /// Those of all the rest.
+    pub fn check_money(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
+        if let Some((_, fee)) = split(&candidate.transfer) {
+            return self.check_part(&fee, height);
         }
-        check(&candidate.transfer)?;
+        self.check_part(&candidate.transfer, height)?;
         // A witness that spends nothing would still make a deposit count under the account's ids.
         if let Some(Operation::Deposit(deposit)) = candidate.operation() {
             let signers = candidate.transfer.witnesses.iter();
@@ -64,6 +72,12 @@ impl State {
             )?;
         }
         Ok(())
+    }
+
+    fn check_part(&self, part: &Transfer, height: u64) -> Result<(), Invalid> {
+        let find = |id: &_| Some(headwater_format::HeadEntry::from(self.entries.get(id)?.entry));
+        let (scope, record) = (HeadId::of_ledger(self.ledger), |it: &_| self.account(it, height));
+        check_spend_in_head(part, scope, height, find, record)
     }
 
     fn account(&self, address: &Address, height: u64) -> Account {
