@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use headwater_client::api::Unspent;
 use headwater_client::wallet::{body_with_change, select_coins};
-use headwater_format::{Address, Asset, Body, LedgerId, Rekey, SecretKey, Transfer};
+use headwater_format::{Address, Asset, Body, HeadId, LedgerId, Rekey, SecretKey, Transfer};
 use headwater_ledger_net::{Info, LedgerClient, LedgerError, OfferError, Stamp};
 use tokio::time::{sleep, timeout};
 
@@ -38,9 +38,11 @@ pub struct Revoking<'a> {
     pub ledger: LedgerId,
     /// The bare revocation. With none, it must have been made another way.
     pub signed: Option<Transfer>,
-    /// If the ledger has no room for free, this key's plain address bids up to `most_fee`.
+    /// If the ledger has no room for free, this key's plain address bids up to `most_fee`, or
+    /// to the dispute fee of `head` if that is more.
     pub payer: Option<&'a SecretKey>,
     pub most_fee: u64,
+    pub head: Option<HeadId>,
 }
 
 enum Step {
@@ -52,7 +54,7 @@ enum Step {
 impl<'a> Revoking<'a> {
     pub fn by_owner(key: &'a SecretKey, account: Address, ledger: LedgerId, most_fee: u64) -> Self {
         let signed = Some(Rekey::revocation(ledger, account).sign([key]));
-        Self { account, ledger, signed, payer: Some(key), most_fee }
+        Self { account, ledger, signed, payer: Some(key), most_fee, head: None }
     }
 
     /// For a command that does nothing else.
@@ -148,7 +150,13 @@ impl<'a> Revoking<'a> {
         let no_room = "the main ledger has no room for free";
         let key = self.payer.with_context(|| format!("{no_room}: any --fee-key can buy it"))?;
         let crowd = client.blocks(info.height).await?.first().map_or(0, |it| it.crowded_out_fee);
-        let fee = crowd.saturating_add(1).min(self.most_fee).max(info.config.min_fee);
+        let mut most_fee = self.most_fee;
+        if let Some(head) = self.head
+            && let Some(head) = client.head(head).await?
+        {
+            most_fee = most_fee.max(head.manifest.terms.dispute_fee);
+        }
+        let fee = crowd.saturating_add(1).min(most_fee).max(info.config.min_fee);
         let payer = Address::owner_only(key.public());
         let entries = client.all_entries(&payer, Asset::COIN).await?;
         let coins = entries.iter().map(|it| Unspent { id: it.id, amount: it.entry.amount });

@@ -48,7 +48,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
     let payer = args.fee_key.as_deref().map(read_key).transpose()?;
     let (payer, most_fee) = (payer.as_ref(), Terms::default().dispute_fee);
-    let revoking = |ledger, signed| Revoking { account, ledger, signed, payer, most_fee };
+    let revoking = |ledger, signed| Revoking {
+        account,
+        ledger,
+        signed,
+        payer,
+        most_fee,
+        head: Some(prepared.head),
+    };
     let signed = |it: Revocation| revoking(it.ledger, Some(it.transfer.clone()));
     out.start_logging();
     match (prepared.purpose()?, args.only) {

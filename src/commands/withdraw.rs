@@ -160,7 +160,7 @@ async fn follow_proven(
 }
 
 /// Without its round, the withdrawal's number is the member's word, and may be a like one's. So it
-/// is final only once all are that a header at or after its `snapshot` counts.
+/// is final only once all single ones are that a header at or after its `snapshot` counts.
 async fn proven_by_the_ledger(
     Member { verifier, .. }: &Member,
     (snapshot, order): (u64, format::Entry),
@@ -176,7 +176,8 @@ async fn proven_by_the_ledger(
         };
         let count = *count.get_or_insert(head.certificate.header.withdrawals.count);
         let paid = ledger.paid_withdrawals(&ids).await?;
-        Ok(count <= head.final_withdrawals && paid.iter().flatten().any(|it| it.pays_out(&order)))
+        Ok(count <= head.final_withdrawals_but_lists
+            && paid.iter().flatten().any(|it| it.pays_out(&order)))
     };
     once_proven(progress, no_wait, is_paid).await
 }

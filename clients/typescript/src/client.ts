@@ -213,8 +213,11 @@ export class Client {
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
+      // Any refusal but `stalled` shows a node that is not cut off.
+      const isJudged =
+        !(last instanceof HeadwaterError) && last.outcome === "refused" && last.code !== "stalled";
       // The node that was given up may be only slow, and the only one that can save.
-      if (misses.length > 0) firstWaitMs = Math.min(2 * firstWaitMs, LONG_POLL_MS);
+      if (misses.length > 0 && !isJudged) firstWaitMs = Math.min(2 * firstWaitMs, LONG_POLL_MS);
       if (!(last instanceof HeadwaterError) && last.outcome === "pending") {
         waitMs = Math.min(2 * waitMs, LONG_POLL_MS);
       } else {

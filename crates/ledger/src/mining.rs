@@ -88,7 +88,9 @@ impl Ledger {
         self.check_limits(candidate).ok()?;
         let (state, height) = (&self.state, self.tip().height + 1);
         match Plan::of_the_rest(state, candidate, height) {
-            Err(_) if queue.turned_away_fee() > 0 && candidate.fee() > 0 => Plan::without_effect(state, candidate, height),
+            Err(_) if queue.turned_away_fee() > 0 && candidate.fee() > 0 => {
+                Plan::without_effect(state, candidate, height)
+            }
             plan => plan,
         }
         .ok()

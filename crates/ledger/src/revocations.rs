@@ -45,18 +45,12 @@ pub(crate) fn split(Transfer { body, witnesses }: &Transfer) -> Option<(Transfer
 }
 
 impl State {
-    /// The rules of a transfer's inputs and witnesses, for the block at `height`.
-    pub fn check_spend(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
-        self.check_revocation(candidate, height)?;
-        self.check_money(candidate, height)
-    }
-
-    /// Those of the owner's part, if it is a revocation.
+    /// Checks the owner's part of a revocation, for the block at `height`.
     pub fn check_revocation(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
         split(&candidate.transfer).map_or(Ok(()), |(bare, _)| self.check_part(&bare, height))
     }
 
-    /// Those of all the rest.
+    /// Checks all other inputs and witnesses of a transfer.
     pub fn check_money(&self, candidate: &Candidate, height: u64) -> Result<(), Invalid> {
         if let Some((_, fee)) = split(&candidate.transfer) {
             return self.check_part(&fee, height);

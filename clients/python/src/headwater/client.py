@@ -224,7 +224,11 @@ class Client(Connected):
             pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
-            if misses:
+            # Any refusal but `stalled` shows a node that is not cut off.
+            is_judged = (
+                isinstance(last, Answer) and last.outcome == "refused" and last.code != "stalled"
+            )
+            if misses and not is_judged:
                 # The node that was given up may be only slow, and the only one that can save.
                 first_wait_ms = min(2 * first_wait_ms, _LONG_POLL_MS)
             if isinstance(last, Answer) and last.outcome == "pending":
