@@ -467,3 +467,18 @@ async fn a_group_replaces_its_keys() {
         wait_for(Some(node), || async { Ok(client.barrier().await?) }).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_groups_followers_stay_ready_while_an_amendment_waits() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::funded(spec).await;
+    at(&net, 0, &propose(&net, "next.json", "--term min-deposit=7")).unwrap();
+    for machine in net.plan().machines(member(1)) {
+        let client = net.machine_client(machine.machine_id()).unwrap();
+        let shown = || async {
+            client.status().await?.member.amendment.ok_or(anyhow::anyhow!("it shows none"))
+        };
+        assert!(!wait_for(None, shown).await.unwrap().refuses_transfers);
+    }
+}

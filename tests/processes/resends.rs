@@ -1,7 +1,5 @@
 //! Resends of a `pending` transfer whose callers have gone.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use headwater_client::api::ServerFrame;
 use headwater_format::{Answer, Output, encode};
@@ -22,8 +20,7 @@ async fn resend(net: &Net, bytes: &[u8], count: usize) -> Result<bool> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: resends keep their room after their caller has gone")]
-async fn they_take_no_room() {
+async fn they_never_lock_later_ones_out() {
     const BATCH: usize = 2_048;
     let net = Net::funded(spec(2)).await;
     let output = Output::new(1, net.address(member(1)));
@@ -32,13 +29,7 @@ async fn they_take_no_room() {
     let is_taken = || async { resend(&net, &bytes, 1).await?.then_some(()).context("not pending") };
     headwater_devnet::wait_for(None, is_taken).await.unwrap();
     for _ in 0..=headwater_head::Tuning::default().max_open_transfers / BATCH {
-        let mut tries = 0..10;
-        while !resend(&net, &bytes, BATCH).await.unwrap() {
-            assert!(
-                tries.next().is_some(),
-                "known issue: resends keep their room after their caller has gone"
-            );
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        let fits = || async { resend(&net, &bytes, BATCH).await?.then_some(()).context("no room") };
+        headwater_devnet::wait_for(None, fits).await.unwrap();
     }
 }

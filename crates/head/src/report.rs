@@ -165,7 +165,11 @@ impl Report<'_> {
             let mut seals = open.map_while(|round| lanes.parcels().seal(round, self.identity.me));
             seals.find_map(|seal| seal.proposals.amend.as_deref())
         });
-        let refuses_transfers = matches!(self.refusing(), Refusing::All(_));
+        let refuses_transfers = match self.refusing() {
+            // A follower has no lanes, but its leader takes its transfers.
+            Refusing::All(Refusal::Stalled) => self.life.halted().is_some(),
+            refusing => matches!(refusing, Refusing::All(_)),
+        };
         let status = self.amending.status(header, &proposed, sealed)?;
         let rival = proposed.iter().flatten().find(|it| it.manifest != status.manifest);
         let rival = rival.filter(|_| !status.waiting_for.is_empty()).map(|it| {
