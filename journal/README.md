@@ -104,6 +104,8 @@ A member that is three machines.
 - [A slow leader, and a slow member](decisions/a-slow-leader.md)
 - [A failed hand-over spent its heir's turn](bugs/a-failed-hand-over-spent-a-turn.md)
 - [Slow followers kept deposing each leader](bugs/slow-followers-kept-deposing-the-leader.md)
+- [A wallet is slow to leave a cut-off node if its group has one DNS name](bugs/a-group-with-one-name.md)
+- [Followers were not ready during any amendment](bugs/followers-were-not-ready-in-an-amendment.md)
 
 ### Storage and history
 
@@ -274,6 +276,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A watchtower gave up on read errors at its start](bugs/a-watchtower-gave-up-at-its-start.md)
 - [`exit` gave up at a busy or lagging gateway](bugs/exit-gave-up-at-a-busy-gateway.md)
 - [Low fuel refused an order to close](bugs/low-fuel-refused-an-order.md)
+- [A scout's second request always hung](bugs/a-scouts-second-request-always-hung.md)
 
 ### Disks that fail or hang
 
@@ -422,6 +425,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [One caller fills the queue of old look-ups](bugs/one-caller-fills-the-queue-of-old-look-ups.md)
 - [One unreadable object stopped all volumes](bugs/one-cold-object-stopped-all-volumes.md)
 - [Peers cannot stand in for a volume](bugs/peers-cannot-stand-in-for-a-volume.md)
+- [Volumes that a lost disk left can stay in the object store](bugs/a-lost-disks-volumes-stay.md)
+- [A restore in place hid a reader from the move](bugs/a-restore-in-place-hid-a-reader.md)
+- [A leaver that is put back from a backup vouches for a later payment](bugs/a-restored-leaver-vouches.md)
 
 ### Amendments and trades
 
@@ -449,6 +455,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A firm that had left closed a head whose members were waiting](bugs/a-leaver-closed-a-waiting-head.md)
 - [A leaver that lost its disk took transfers again](bugs/a-wiped-leaver-took-transfers.md)
 - [Receipts went by an announced manifest](bugs/receipts-went-by-an-announced-manifest.md)
+- [The node of a firm that has left stays `closing`](bugs/a-leavers-node-stays-closing.md)
+- [A stranger's small payment voids an approval during a restart](bugs/a-strangers-coins-void-an-approval.md)
 
 ### Changes of an account's key
 
@@ -489,6 +497,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A thief undid a stop in a new book](bugs/a-thief-undid-a-stop-in-a-new-book.md)
 - [A thief's early links changed an ending](bugs/a-thiefs-early-links-changed-an-ending.md)
 - [A thief's note lengthened a former address's feed](bugs/a-thiefs-note-lengthened-a-feed.md)
+- [Copies of a revocation filled the queue for one fee](bugs/copies-of-a-revocation-filled-the-queue.md)
 
 ### The wallet and its ids
 
@@ -576,6 +585,19 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [One customer's cancellations made the wallet busy for all](bugs/cancellations-took-the-room-of-all.md)
 - [Accounts that were behind each fetched every round](bugs/late-accounts-each-fetched-every-round.md)
 - [Three slips got past a move's checks](bugs/three-slips-past-a-moves-checks.md)
+- [History that was said to be gone hid a replaced key's early spend](bugs/a-gap-hid-an-early-spend.md)
+- [A change of a customer's token that timed out can end a later token](bugs/a-late-change-ends-a-later-token.md)
+- [A move passes over a head where the wallet has paid](bugs/a-move-passes-over-a-head-where-ids-were-paid.md)
+- [A refused move leaves a journal that credits a thief](bugs/a-refused-move-leaves-a-working-journal.md)
+- [A journal that was made again honoured the old head's `since`](bugs/a-remade-journal-honoured-an-old-since.md)
+- [A standby's `init` was refused after a move that had passed](bugs/a-standby-could-not-follow-a-move.md)
+- [A standby cancels an order that was sent again with a new token](bugs/a-standby-goes-by-an-orders-old-token.md)
+- [A library calls a `whole` batch refused after a lost reply](bugs/a-whole-batch-is-refused-after-a-lost-reply.md)
+- [`init --after` followed the head before last, and an id was paid again](bugs/init-followed-the-head-before-last.md)
+- [New money at an earlier head's former address was never credited](bugs/new-money-at-an-old-former-address.md)
+- [A probe that hangs holds up the next](bugs/probes-go-one-at-a-time.md)
+- [Three slips in our own fixes](bugs/three-slips-in-late-fixes.md)
+- [A pair with a slow leader saves nothing for minutes](bugs/a-slow-leader-of-a-pair.md)
 
 ### Deposits and withdrawals
 
@@ -661,6 +683,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [An unreadable payment record was passed over](bugs/an-unreadable-payment-record-was-passed-over.md)
 - [Commands went by a manifest that was only announced](bugs/commands-went-by-an-announced-manifest.md)
 - [One member could end a statement's period](bugs/one-member-ended-a-period.md)
+- [A move forgets a second owner's older balances](bugs/a-move-forgets-a-second-owners-older-balances.md)
 
 ### Status, limits and connections
 

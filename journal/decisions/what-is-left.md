@@ -9,7 +9,7 @@ Every planned feature is now built. Most goals for speed are missed.
 ### Fixes that no tester has tried
 
 The pages, in a browser. A full disk. Stores' checkpoints in a move, the ledger's check of its journal, and shared rounds for late webhooks. Peers' and mates' extreme numbers, on real processes.
-Fetching from a leaver, a joiner's watchtower, a close through a mate that cannot lead, and the 202 of an order. The second fixes of the scouts, of a take-back's trace, of `whole` batches and of moves.
+Fetching from a leaver, a joiner's watchtower, a close through a mate that cannot lead, and the 202 of an order. The second fixes of the scouts, of a take-back's trace, of `whole` batches and of moves. Spare copies of a revocation.
 
 `wallet move` is the weakest part. Each of its testers has found new losses, and its rules run in no simulator. What a journal knows of earlier heads is in four files of its own, which a new journal lacks. In the book, it would reach every journal.
 
@@ -26,6 +26,10 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | The restored checks of pending links and of `rivals.rs` were not shown to fail. | Their own stalls. |
 | Two successors of `formers.rs` are weaker: a thief's memo needs `--disowned`, and the one for 0.6.0 checks only the feed. | A stranger's memos ending ids. |
 | `stored_files.rs` makes `open` and `stat` fail, and not `read`. It has no volumes, groups or staged programs. | Errors that become defaults. |
+| `pay_through` allows `unknown` after 2.5 s in every test that uses it. | A group that stays leaderless for long. |
+| No test rescues or refunds with a key that is replaced in the head, and not yet revoked. `notes.rs` no longer has a book that adopted nothing. | Losses in those states. |
+| The hand-over of a `whole` batch is tested only at an `own` member. No test has an undated failure whose journal a move is not given. The test of `rekey --book` never resends with the first wallet running. | Ids paid twice, and split batches. |
+| [Three late fixes](../bugs/three-slips-in-late-fixes.md) have no test. | Those being undone. |
 | No test covers freeing a full disk, or 0.8.0's programs on a ledger with revocations. | Those being undone. |
 
 ### Leads
@@ -37,10 +41,10 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Keys | With no coin from anyone, spam can delay a revocation. `wallet move` and the libraries revoke nothing. |
 | Wallets | A pair split one `whole` batch with mixed dates. A token with no `accounts` can send `rest`. Withdrawals with no known number still go by a header. |
 | Moves | A `former` that is listed late. A move from another member's data folder seems to trust its checkpoint. |
-| Commands | `trade` and `amend` at a cut-off node. `send` fails if it is run again after a settlement. |
+| Commands | `trade` and `amend` at a cut-off node. `send` fails if it is run again after a settlement. `deposit` follows a rival without checking its head. With a limited token, `pay --id` fails and advises running again. |
 | History | 29 double spends of old inputs got `input_missing` under faults of the store. A node that was restored after a settlement gave 7 receipts that a tester's checker refused. |
 | Readers | Records that a follower copies become defaults if they do not decode. A watchtower takes a damaged newest slot for a torn one. |
-| The ledger | A view still reads all of a head's open deposits once a block. |
+| The ledger | Repeated disputes and scouts have not met a mass close. A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places
 
