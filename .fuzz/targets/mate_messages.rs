@@ -20,10 +20,19 @@ const STEP_US: u64 = 100_000;
 #[derive(BorshDeserialize)]
 enum Step {
     Wait,
-    Add { to: u8, message: headwater_group::Message },
-    Beat { to: u8, beat: Option<headwater_group::Beat> },
+    Add {
+        to: u8,
+        message: headwater_group::Message,
+    },
+    Beat {
+        to: u8,
+        beat: Option<headwater_group::Beat>,
+    },
     /// Edits the message that is sent after so many others.
-    Change { after: u8, edits: [u8; 6] },
+    Change {
+        after: u8,
+        edits: [u8; 6],
+    },
 }
 
 /// The receiver, and the link.
