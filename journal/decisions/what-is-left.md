@@ -20,6 +20,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Check | What it can hide |
 |---|---|
 | The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
+| The last 46,000 seeds of the wallets had four failures, read as the two open bugs about `stopped`. No sweep of 500,000 was made, or of new seeds in each other world. | More rare wrong answers. |
 | `failed-seeds.txt` no longer replays its failures. | Those bugs coming back. |
 | The simulator changes no group's members. | Amendments with groups, and traces there. |
 | The test of old connections takes the best of up to eight trials. | A guard that is only sometimes blind. |
@@ -36,6 +37,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Part | Lead |
 |---|---|
+| Load | One run of the main job had a p99 of 540 ms, and refused transfers. The stall of overloaded groups did not show in three runs, of ten that are wanted. |
 | Closes | A proposal to end cannot be taken back. An order whose fuel came as 100 tiny entries did not settle. Behind a relay that held connections open, a third node lost the ledger, perhaps to the scouts. |
 | Amendments | Two that are approved before either is announced can share a key. `--despite-pending` skips the second look for a joiner's `rekey`. |
 | Keys | With no coin from anyone, spam can delay a revocation. `wallet move` and the libraries revoke nothing. |
