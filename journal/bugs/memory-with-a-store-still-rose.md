@@ -6,6 +6,4 @@
 
 **By reading.** The caches on that path have bounds: 192 groups of blocks (48 MiB), 4,096 pages, 128 blocks, 256 borrowed tables and the answers for 32,768 keys. They fill only as history grows, which would explain the rise. Some hours with no restarts would settle it.
 
-**Also open.** A volume that a lost disk left, and that no later disk can adopt, stays in the store unless it expires. That costs only room there. Deleting it was not tried: a backup of the lost disk may come back, and rely on it.
-
 **Test.** None.

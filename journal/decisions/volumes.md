@@ -113,6 +113,4 @@ All is flat from the second or third column on, except that **member 0's memory 
 
 1. The cost to the main job, and an hour on the newest build.
 2. A resend of a transfer that only a volume knows is always told `not_here_yet` once.
-3. A volume that a lost disk left in the store, and that no later disk adopts, stays there unless it expires.
-4. Parts that 0.7.0 put in the store stay in its top folder, which each daily audit lists whole.
-5. Errands share one queue of 1,024, so a client that sends many unknown inputs can delay others' old look-ups.
+3. Parts that 0.7.0 put in the store stay in its top folder, which each daily audit lists whole.

@@ -9,7 +9,7 @@ use headwater_format::{
     Hash, Page, PublicKey, Receipt, TransferId,
 };
 use headwater_state::OpenOffer;
-use headwater_store::Party;
+use headwater_store::{Caller, Party};
 
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;
@@ -17,6 +17,8 @@ pub type Ticket = u64;
 /// What the member needs to know of the client that submitted some transfers.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sender {
+    /// The same for all that one token submits.
+    pub caller: Caller,
     /// It has no more waiting than its share, so an overload is not of its making.
     pub is_within_share: bool,
     /// If given, its transfers may spend only at these addresses, and their sub-accounts.

@@ -1,6 +1,7 @@
 //! What each token may have the member do at once. Callers with no token share one budget.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -8,6 +9,7 @@ use axum::extract::{Request, State};
 use axum::{Extension, middleware::Next, response::Response};
 use headwater_head::Request as Question;
 use headwater_http::TokenId;
+use headwater_store::Caller;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::access::Grant;
@@ -39,6 +41,7 @@ pub struct Budgets {
 }
 
 pub struct Budget {
+    pub caller: Caller,
     pub credit: Credit,
     own_threads: Arc<Semaphore>,
     common: Arc<Common>,
@@ -68,8 +71,8 @@ impl Budgets {
     pub fn new() -> Self {
         let [threads, ledger_calls] =
             [ALL_THREADS, ALL_LEDGER_CALLS].map(|permits| Arc::new(Semaphore::new(permits)));
-        let strangers =
-            Budget::new(Arc::new(Common { threads, ledger_calls, open: Mutex::default() }));
+        let common = Arc::new(Common { threads, ledger_calls, open: Mutex::default() });
+        let strangers = Budget::new(Caller::default(), common);
         Self { by_token: Mutex::default(), strangers }
     }
 
@@ -79,13 +82,14 @@ impl Budgets {
 
     fn of(&self, token: TokenId) -> Arc<Budget> {
         let mut by_token = self.by_token.lock().unwrap_or_else(PoisonError::into_inner);
-        let new = || Budget::new(self.strangers.common.clone());
+        let caller = Caller(BuildHasherDefault::<DefaultHasher>::new().hash_one(token));
+        let new = || Budget::new(caller, self.strangers.common.clone());
         by_token.entry(token).or_insert_with(new).clone()
     }
 }
 
 impl Budget {
-    fn new(common: Arc<Common>) -> Arc<Self> {
+    fn new(caller: Caller, common: Arc<Common>) -> Arc<Self> {
         let [questions, lookups, saved_balances] =
             [(); 3].map(|()| Arc::new(Semaphore::new(TOKEN_QUESTIONS as usize)));
         let [own_threads, statuses, own_ledger_calls] =
@@ -93,6 +97,7 @@ impl Budget {
                 .map(|permits| Arc::new(Semaphore::new(permits)));
         let (credit, open) = (Credit::new(), AtomicUsize::new(0));
         Arc::new(Self {
+            caller,
             credit,
             own_threads,
             common,

@@ -102,7 +102,8 @@ impl Submitter {
             if !paid.is_empty() {
                 seats.free(seats.count() - paid.len());
                 let answers = self.answers.clone();
-                let sender = Sender { is_within_share, only_at: self.only_at.clone() };
+                let (caller, only_at) = (self.budget.caller, self.only_at.clone());
+                let sender = Sender { caller, is_within_share, only_at };
                 let call = Call::Submit { transfers: paid, answers, sender, seats };
                 backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
             }

@@ -9,6 +9,7 @@ use std::{io, ops::Range};
 use headwater_format::{Certificate, Header, Round};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::Caller;
 use crate::cache::{Recent, count_old_read};
 use crate::checkpoint::Checkpoints;
 use crate::files::SegmentId;
@@ -31,6 +32,7 @@ const CACHED_CERTIFICATE_BYTES: u64 = 256 << 10;
 #[derive(Clone)]
 pub struct Database {
     pub(crate) shared: Arc<Shared>,
+    pub(crate) caller: Caller,
 }
 
 pub(crate) struct Shared {
@@ -131,7 +133,7 @@ impl Database {
             last: OnceLock::new(),
             upkeeping: Mutex::default(),
         };
-        Ok(Self { shared: Arc::new(shared) })
+        Ok(Self { shared: Arc::new(shared), caller: Caller::default() })
     }
 
     /// The logged rounds. `1..1` in a new store.

@@ -141,7 +141,7 @@ impl Search<'_> {
             return Ok(Some(found));
         }
         let (places, has_all) =
-            db.history().shelved_places(self.asks_store.get().then_some(key), &mut seen);
+            db.history().shelved_places(self.asks_store.get().then_some(key), db.caller, &mut seen);
         self.awaits_part.update(|awaits| awaits || !has_all);
         let found = self.among(places, &is_it, &mut seen)?;
         if found.is_none() {

@@ -122,6 +122,9 @@ impl Database {
             if at.settled {
                 return Ok(Answer::Rejected(Rejection::Settled));
             }
+            if reason == Some(Invalid::InputMissing) && search.awaits_part() {
+                return Ok(Answer::Refused(Refusal::NotHereYet));
+            }
             return Ok(reason.map_or(Answer::Unknown, Answer::for_invalid));
         }
         Ok(match reason {

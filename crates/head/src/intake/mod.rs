@@ -108,12 +108,13 @@ impl Intake {
     fn on_submit(
         &mut self,
         transfers: Vec<Submission>,
-        Sender { is_within_share, only_at }: Sender,
+        Sender { caller, is_within_share, only_at }: Sender,
         refusing: Refusing,
         evidence: Evidence,
         out: &mut Outbox,
     ) {
         let mut replies = Replies::default();
+        transfers.first().inspect(|(first, _)| self.verdicts.note_caller(*first, caller));
         for (ticket, bytes) in transfers {
             let refusal = match refusing {
                 _ if bytes.len() > MAX_TRANSFER_BYTES => Refusal::Invalid(Invalid::TooLarge),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use headwater_format::{Answer, Refusal};
 use headwater_step::{MAX_OPEN_WEIGHT, weight};
+use headwater_store::Caller;
 
 use super::Promised;
 use crate::evidence::Evidence;
@@ -17,6 +18,8 @@ use crate::timing::ASK_AGAIN_US;
 const MAX_OPEN_QUESTIONS: usize = 16_384;
 /// Each input costs a look-up, so bytes measure a job better than transfers do.
 const BYTES_PER_JOB: usize = 64 * 1024;
+/// Seconds of the busiest traffic. A question about an older ticket waits in the line of reads.
+const KEPT_CALLERS: usize = 64 * 1024;
 
 /// Clients' questions that one job has.
 struct Batch {
@@ -29,6 +32,8 @@ struct Batch {
 #[derive(Default)]
 pub(super) struct Verdicts {
     promised: Promised,
+    /// Each with the first of its tickets, which rise.
+    callers: VecDeque<(Ticket, Caller)>,
     batches: VecDeque<Batch>,
     look_at_us: u64,
     /// With those whose clients have been answered, as their jobs still take room.
@@ -43,6 +48,20 @@ pub(super) struct Verdicts {
 impl Verdicts {
     pub fn new(promised: Promised) -> Self {
         Self { promised, ..Self::default() }
+    }
+
+    pub fn note_caller(&mut self, first: Ticket, caller: Caller) {
+        if self.callers.back().is_none_or(|it| it.1 != caller) {
+            if self.callers.len() == KEPT_CALLERS {
+                self.callers.pop_front();
+            }
+            self.callers.push_back((first, caller));
+        }
+    }
+
+    fn caller_of(&self, ticket: Ticket) -> Caller {
+        let place = self.callers.partition_point(|it| it.0 <= ticket).checked_sub(1);
+        place.map(|it| self.callers[it].1).unwrap_or_default()
     }
 
     /// They count among the member's open transfers, so a flood of them meets the same limits.
@@ -87,7 +106,8 @@ impl Verdicts {
     ) {
         // The logged ones are counted where they wait, and their clients have heard `pending`.
         if let Asker::Clients(tickets) = &asker {
-            for question in &mut questions {
+            for (question, ticket) in questions.iter_mut().zip(tickets) {
+                question.caller = self.caller_of(*ticket);
                 question.is_left_out =
                     evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
                 self.asked += 1;
@@ -150,4 +170,13 @@ impl Verdicts {
         }
         answers
     }
+}
+
+#[test]
+fn each_recent_ticket_has_its_caller() {
+    let mut verdicts = Verdicts::default();
+    let end = KEPT_CALLERS as u64 + 1;
+    (0..end).for_each(|it| verdicts.note_caller(10 * it, Caller(1 + it % 2)));
+    let callers = [9, 10, 19, 20, 10 * end].map(|it| verdicts.caller_of(it).0);
+    assert_eq!(callers, [0, 2, 2, 1, 1]);
 }

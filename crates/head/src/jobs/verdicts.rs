@@ -6,7 +6,7 @@ use bytes::Bytes;
 use headwater_format::{
     AccountProof, Answer, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
 };
-use headwater_store::{Database, Horizon, LoggedAt};
+use headwater_store::{Caller, Database, Horizon, LoggedAt};
 
 use crate::request::{Reply, Ticket};
 
@@ -21,6 +21,7 @@ pub(crate) enum Asker {
 #[derive(Default)]
 pub(crate) struct Question {
     pub bytes: Bytes,
+    pub caller: Caller,
     /// The head's final state shows that it was never applied.
     pub is_left_out: bool,
     /// It may have had an effect, so a lack of history is no answer.
@@ -69,6 +70,7 @@ impl Question {
         {
             return Answer::Rejected(Rejection::Expired);
         }
+        let db = db.for_caller(self.caller);
         // History that cannot be read proves nothing either way.
         let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at).and_then(|verdict| {
             let Some(logged_at) = self.logged_at.filter(|_| !verdict.is_final()) else {

@@ -7,8 +7,8 @@ use std::{io, ops::Range};
 
 use headwater_format::*;
 use headwater_store::{
-    Backlog, Cursor, Database, Disk, Filled, HistoryError, Objects, PartName, Party, VolumeConfig,
-    VolumeName,
+    Backlog, Caller, Cursor, Database, Disk, Filled, HistoryError, Objects, PartName, Party,
+    VolumeConfig, VolumeName,
 };
 
 use crate::head::*;
@@ -448,7 +448,6 @@ fn peers_stand_in_for_a_volume_while_the_store_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one caller fills the queue of old look-ups")]
 fn a_flood_of_unknown_inputs_holds_up_no_look_up_of_an_old_transfer() {
     let (rig, at) = (Rig::new(), saved(ROUNDS));
     let ask_beside = |flood, transfer| {
@@ -456,7 +455,10 @@ fn a_flood_of_unknown_inputs_holds_up_no_look_up_of_an_old_transfer() {
             for _ in 0..flood {
                 let junk = by_alice(pay(&[EntryId(rand::random())], 1, BOB));
                 let (bytes, skipped) = (encode(&junk), Some(Invalid::InputMissing));
-                rig.db().verdict(junk.id(), Some(&bytes), skipped, at).unwrap();
+                rig.db()
+                    .for_caller(Caller(1))
+                    .verdict(junk.id(), Some(&bytes), skipped, at)
+                    .unwrap();
             }
             rig.peer.answer(rig.db(), transfer);
             rig.serve();
@@ -466,15 +468,10 @@ fn a_flood_of_unknown_inputs_holds_up_no_look_up_of_an_old_transfer() {
     let (transfer, snapshot) = &rig.peer.paid[100];
     assert_eq!(ask_beside(0, transfer), Answer::Saved { snapshot: *snapshot });
     let (transfer, snapshot) = &rig.peer.paid[0];
-    assert_eq!(
-        ask_beside(2000, transfer),
-        Answer::Saved { snapshot: *snapshot },
-        "known issue: one caller fills the queue of old look-ups"
-    );
+    assert_eq!(ask_beside(2000, transfer), Answer::Saved { snapshot: *snapshot });
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost disk's volumes stay in the store")]
 fn a_lost_disks_volumes_leave_the_store_once_a_new_disk_has_made_them_again() {
     let mut rig = Rig::new();
     let old = rig.labels();
@@ -491,14 +488,24 @@ fn a_lost_disks_volumes_leave_the_store_once_a_new_disk_has_made_them_again() {
     rig.tend().unwrap();
     // As a node's audit does.
     rig.db().audit_volumes(&rig.objects()).unwrap();
-    rig.labels().into_iter().try_for_each(|it| rig.db().discard_if_expired(it)).unwrap();
+    rig.labels().into_iter().try_for_each(|it| rig.db().discard_if_needless(it)).unwrap();
     rig.tend().unwrap();
     rig.assert_whole();
     let new = rig.db().volumes();
     let is_made_again = |round| new.iter().any(|it| it.rounds().contains(&round));
     assert!(!new.contains(&old[0]) && old[0].rounds().all(is_made_again), "{old:?}, {new:?}");
-    assert!(
-        !rig.labels().contains(&old[0]),
-        "known issue: a lost disk's volumes stay in the store"
-    );
+    assert!(!rig.labels().contains(&old[0]));
+}
+
+#[test]
+fn an_old_input_is_not_called_missing_while_its_spender_is_being_looked_for() {
+    let (rig, at) = (Rig::new(), saved(ROUNDS));
+    let spender = &rig.peer.paid[0].0;
+    let rival = by_alice(pay(&spender.body.inputs, 1, ALICE));
+    let by_id = rig.patiently(|db| db.verdict(rival.id(), None, None, at).unwrap());
+    assert_eq!(by_id, Answer::Unknown);
+    let (bytes, skipped) = (encode(&rival), Some(Invalid::InputMissing));
+    let judge = |db: &Database| db.verdict(rival.id(), Some(&bytes), skipped, at).unwrap();
+    assert_eq!(judge(rig.db()), NOT_HERE_YET);
+    assert_eq!(rig.patiently(judge), Answer::Rejected(Rejection::Spent { by: spender.id() }));
 }

@@ -186,12 +186,12 @@ impl Offsite {
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
-            let listed = self.bucket.list_volumes().await?;
-            self.on_disk(|db| listed.into_iter().try_for_each(|it| db.discard_if_expired(it)))
-                .await?;
         }
         self.report("keeping a checkpoint", first_kept.as_ref().err());
-        volumes.and(deleted)?;
+        volumes?;
+        let listed = self.bucket.list_volumes().await?;
+        self.on_disk(|db| listed.into_iter().try_for_each(|it| db.discard_if_needless(it))).await?;
+        deleted?;
         if first_kept.is_err() {
             gap = gap.min(AFTER_FAILED_CHECKPOINT);
         }

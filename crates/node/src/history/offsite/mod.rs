@@ -14,13 +14,12 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use headwater_format::Manifest;
 use headwater_http::{on_hangup, retry::Backoff};
 use headwater_ledger_net::LedgerClient;
-use headwater_store::{Database, Download, Objects, PartName};
+use headwater_store::{Database, Download, ERRANDS_AT_ONCE, Objects, PartName};
 use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::{BETWEEN_SCRUBS, Bucket, LOOK_AROUND, report};
 
-const ERRANDS_AT_ONCE: usize = 64;
 const BLOCKING_THREADS: usize = ERRANDS_AT_ONCE + 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 

@@ -7,6 +7,7 @@ use std::{io, ops::Range, sync::Arc};
 use lru::LruCache;
 use rangemap::RangeSet;
 
+use super::turns::{Caller, Turns};
 use super::{Objects, Volume};
 use crate::Database;
 use crate::history::block::Place;
@@ -14,7 +15,9 @@ use crate::history::index::find;
 use crate::history::keys::HASH_BITS;
 use crate::history::{History, Key};
 
-const MOST_ERRANDS: usize = 1024;
+/// The rest wait here, where a later caller can pass them.
+pub const ERRANDS_AT_ONCE: usize = 64;
+const MOST_WAITING: usize = 2048;
 const KEPT_ANSWERS: usize = 32 << 10;
 const PLACES_AT_ONCE: usize = 256;
 
@@ -37,7 +40,8 @@ pub struct Errand {
 type Answer = (Range<Place>, Vec<Place>);
 
 pub struct Errands {
-    wanted: Vec<Errand>,
+    wanted: Turns<Errand>,
+    running: usize,
     /// Wanted, or being run.
     awaited: HashSet<Asked>,
     /// By a volume's id and a hash.
@@ -47,8 +51,14 @@ pub struct Errands {
 
 impl Default for Errands {
     fn default() -> Self {
-        let (wanted, awaited, failures) = Default::default();
-        Self { wanted, awaited, answers: LruCache::unbounded(), failures }
+        let (running, awaited, failures) = Default::default();
+        Self {
+            wanted: Turns::new(MOST_WAITING),
+            running,
+            awaited,
+            answers: LruCache::unbounded(),
+            failures,
+        }
     }
 }
 
@@ -70,11 +80,14 @@ impl Errands {
 }
 
 impl History {
-    fn ask(&self, volume: &Arc<Volume>, question: Question) {
+    fn ask(&self, volume: &Arc<Volume>, question: Question, caller: Caller) {
         let mut remote = self.remote.lock();
-        let has_room = remote.has_store() && remote.errands.awaited.len() < MOST_ERRANDS;
-        if has_room && remote.errands.awaited.insert((volume.label.name.id, question)) {
-            remote.errands.wanted.push(Errand { volume: volume.clone(), question });
+        let asked = (volume.label.name.id, question);
+        if remote.has_store()
+            && !remote.errands.awaited.contains(&asked)
+            && remote.errands.wanted.push(caller, Errand { volume: volume.clone(), question })
+        {
+            remote.errands.awaited.insert(asked);
             remote.wake();
         }
     }
@@ -82,7 +95,8 @@ impl History {
     /// If a volume has that round.
     pub(in crate::history) fn ask_for_part(&self, round: u64) {
         if self.holdings.lock().is_on_shelf(&(round..round.saturating_add(1))) {
-            self.volumes.with_round(round).inspect(|it| self.ask(it, Question::PartWith { round }));
+            let volume = self.volumes.with_round(round);
+            volume.inspect(|it| self.ask(it, Question::PartWith { round }, Caller::default()));
         }
     }
 
@@ -92,6 +106,7 @@ impl History {
         volume: &Arc<Volume>,
         key: Key,
         from: Place,
+        caller: Caller,
     ) -> Option<(Vec<Place>, Place)> {
         let hash = key.hash(volume.label.summary.secret);
         let mut remote = self.remote.lock();
@@ -101,7 +116,7 @@ impl History {
             return Some((places.iter().copied().filter(|it| *it >= from).collect(), range.end));
         }
         drop(remote);
-        self.ask(volume, Question::Places { hash, from: from.0 });
+        self.ask(volume, Question::Places { hash, from: from.0 }, caller);
         None
     }
 
@@ -111,7 +126,7 @@ impl History {
         key: Key,
         from: Place,
     ) -> Option<Option<(Vec<Place>, Place)>> {
-        Some(self.places_in(&self.volumes.with_round(from.round())?, key, from))
+        Some(self.places_in(&self.volumes.with_round(from.round())?, key, from, Caller::default()))
     }
 
     /// Those of each key among `places`, which one volume must have. None until errands have run.
@@ -124,7 +139,7 @@ impl History {
         let read = |key: &Key| {
             let (mut found, mut from) = (Vec::new(), places.start);
             while from < places.end {
-                let (some, until) = self.places_in(&volume, *key, from)?;
+                let (some, until) = self.places_in(&volume, *key, from, Caller::default())?;
                 found.extend(some.into_iter().filter(|it| places.contains(it)));
                 from = until;
             }
@@ -138,6 +153,7 @@ impl History {
     pub(crate) fn shelved_places(
         &self,
         key: Option<Key>,
+        caller: Caller,
         seen: &mut RangeSet<u64>,
     ) -> (Vec<Place>, bool) {
         let (mut places, mut is_whole) = (Vec::new(), true);
@@ -148,7 +164,7 @@ impl History {
                 continue;
             }
             let (first, end) = (Place::new(rounds.start, 0), Place::new(rounds.end, 0));
-            match key.and_then(|key| self.places_in(volume, key, first)) {
+            match key.and_then(|key| self.places_in(volume, key, first, caller)) {
                 Some((found, until)) if until == end => {
                     places.extend(found);
                     seen.insert(rounds);
@@ -161,9 +177,17 @@ impl History {
 }
 
 impl Database {
-    /// Each must be given to [`Database::run_errand`].
+    /// The same store, whose searches wait in that caller's line for the object store.
+    pub fn for_caller(&self, caller: Caller) -> Self {
+        Self { caller, ..self.clone() }
+    }
+
+    /// Each must be given to [`Database::run_errand`], which makes room for the next.
     pub fn take_errands(&self) -> Vec<Errand> {
-        std::mem::take(&mut self.history().remote.lock().errands.wanted)
+        let Errands { wanted, running, .. } = &mut self.history().remote.lock().errands;
+        let taken = Vec::from_iter((*running..ERRANDS_AT_ONCE).map_while(|_| wanted.pop()));
+        *running += taken.len();
+        taken
     }
 
     /// It blocks. Many may run at once.
@@ -172,6 +196,8 @@ impl Database {
         let mut remote = self.history().remote.lock();
         remote.errands.awaited.remove(&(errand.volume.label.name.id, errand.question));
         remote.errands.failures += u64::from(done.is_err());
+        remote.errands.running -= 1;
+        remote.wake();
         remote.note_ended();
         done
     }

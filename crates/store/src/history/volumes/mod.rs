@@ -10,6 +10,7 @@ mod label;
 mod making;
 mod pages;
 mod tending;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, io, ops::Range, sync::Arc, sync::OnceLock};
@@ -18,10 +19,11 @@ use headwater_format::{Hash, HeadId};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-pub use errands::Errand;
 pub(super) use errands::Errands;
+pub use errands::{ERRANDS_AT_ONCE, Errand};
 pub(super) use label::Volume;
 pub use label::VolumeName;
+pub use turns::Caller;
 
 use super::chores::step_next;
 use super::{Backlog, History, PartName};

@@ -127,12 +127,14 @@ impl Database {
             && 2 * tables * BYTES_PER_TABLE <= bytes
     }
 
-    /// For a volume that an earlier disk left in the store. Does nothing unless it has expired.
-    pub fn discard_if_expired(&self, name: VolumeName) -> io::Result<()> {
+    /// For a volume that an earlier disk left in the store. Does nothing unless it has expired, or
+    /// this disk's own have its rounds. Audit those first, as a backup's may be gone.
+    pub fn discard_if_needless(&self, name: VolumeName) -> io::Result<()> {
         let (history, file) = (self.history(), name.with(WASTE_SUFFIX));
         let is_known =
             self.volumes().contains(&name) || history.volumes.waste.lock().contains(&file);
-        if name.last < self.deletable_before() && !is_known {
+        let needless = with(history.volumes.rounds(), 0..self.deletable_before());
+        if covers(&needless, &name.rounds()) && !is_known {
             history.disk.create(&file)?;
             history.volumes.waste.lock().push(file);
         }
