@@ -5,7 +5,7 @@ info:
   description: >-
     A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
     that you do not know. An order, cancellation, look-up or list with a `headwater-head` header gets 409 in any other head.
-    A wallet that hands orders to its partner names the hash of their token in the header `headwater-ordered-with`.
+    A wallet that hands orders to its partner names the hashes of an order's tokens, with commas, in the header `headwater-ordered-with`.
     `x-scope` is the least scope that a token needs.
   license: { name: MIT, identifier: MIT }
 servers:
@@ -348,6 +348,23 @@ paths:
       responses:
         "200": { description: The next changes, content: { application/json: {} } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/order-tokens:
+    post:
+      operationId: orderTokens
+      summary: Only for the wallet's partner, which asks with which tokens its pending orders are pending here
+      x-scope: pay
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [orders]
+              properties:
+                orders: { type: object, maxProperties: 500, additionalProperties: { type: string }, description: Each id with the hash of its order. }
+      responses:
+        "200": { description: An alias for each token, content: { application/json: {} } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: status
@@ -477,6 +494,7 @@ components:
           description: When the order was first made. A resend must keep it. Needed where history is gone, and in the next head.
         kind: { $ref: "#/components/schemas/Kind", description: Needed only in a batch. }
         ordered_by: { type: string, description: "Only from the partner: the link that made the customer's token which ordered this." }
+        ordered_with: { type: array, items: { type: string }, description: "Only from the partner: the hashes of the file's tokens that ordered this." }
         ordered_from: { $ref: "#/components/schemas/Address", description: "Only from the partner: the address that the account has there." }
         bulk: { type: boolean, description: "Only for a withdrawal: it may share a list, and so a transfer, with others." }
         asset: { $ref: "#/components/schemas/Asset" }
@@ -585,7 +603,7 @@ components:
       required: [payments]
       properties:
         whole: { type: boolean, default: false, description: "Take no id unless the accounts cover all the new orders. A refusal is then one error, such as `insufficient_funds`." }
-        rest: { type: string, enum: [open, failed], description: "For a partner, with `whole`: this is what is left of a batch that it had taken. Every id is taken. All fail if it is not covered, or with `failed`." }
+        rest: { type: string, enum: [open, failed], description: "For a partner, with `whole`: this is what is left of a batch that it had taken. It needs the same cover as any batch. Without that, or with `failed`, its new ids fail, in place of the 409." }
         payments: { type: array, maxItems: 10000, items: { oneOf: [{ $ref: "#/components/schemas/Order" }, { $ref: "#/components/schemas/Decision" }] } }
     BatchReport:
       type: object

@@ -29,6 +29,7 @@ mod payment;
 mod payouts;
 mod purse;
 mod request;
+mod sender;
 mod series;
 
 pub use blame::Teller;
@@ -40,4 +41,5 @@ pub use note::{Digest, Note, Vouches};
 pub use order::{Kind, Order, Pocket};
 pub use payment::*;
 pub use request::*;
+pub use sender::{Caller, Sender};
 pub use series::SeriesId;

@@ -188,6 +188,11 @@ impl Progress {
         }
     }
 
+    /// Each with the book that has made it.
+    pub fn all_intakes(&self) -> impl Iterator<Item = (Scope, Intake)> {
+        self.intakes.iter().map(|(by, it)| (*by, *it)).chain(self.earlier_intakes.iter().copied())
+    }
+
     fn is_all_in(&self, intake: &Intake) -> bool {
         self.spot.snapshot <= intake.through
             && intake.last.is_none_or(|it| it == self.position.last)

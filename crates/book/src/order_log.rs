@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{HeadId, decode, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Task, old};
+use crate::{BatchId, Task, old};
 
 const MAGIC: &[u8] = b"\xffhw-orders";
 /// A file may end in this, as room for more commits. It is not zero, which damage often leaves.
@@ -37,10 +37,10 @@ impl Item for Task {
                 valid_until,
                 is_funded,
                 // That release did not note which batch it was.
-                batch: bool::then_some(is_funded, 0),
+                batch: bool::then_some(is_funded, BatchId::default()),
                 is_bulk,
                 token: None,
-                caller: None,
+                senders: Vec::new(),
                 arrived_ms: None,
             };
         match version {
@@ -145,7 +145,7 @@ mod tests {
                 batch: None,
                 is_bulk,
                 token: None,
-                caller: None,
+                senders: Vec::new(),
                 arrived_ms: None,
             }
         };

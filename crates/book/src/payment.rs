@@ -60,18 +60,34 @@ pub struct Task {
     /// Its money is kept for it.
     pub is_funded: bool,
     /// The same for all that came in one whole batch.
-    pub batch: Option<u64>,
+    pub batch: Option<BatchId>,
     /// See [`crate::Request::is_bulk`].
     pub is_bulk: bool,
     /// See [`crate::Request::token`].
     pub token: Option<SeriesId>,
-    /// That of the last request with this order.
-    pub caller: Option<crate::Caller>,
+    /// Those of all requests with this order.
+    pub senders: Vec<crate::Sender>,
     /// That of the first request.
     pub arrived_ms: Option<u64>,
 }
 
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct BatchId {
+    pub name: u64,
+    /// Its latest `created_at`. All its orders wait for that, or their money could go in between.
+    pub due_ms: Option<u64>,
+}
+
 impl Task {
+    /// Nothing is linked for it until a saved header has this time.
+    pub(crate) fn due_ms(&self) -> Option<u64> {
+        let goes_with_batch = matches!(self.verdict, None | Some(Unpaid::TooLittle))
+            && !mutant("wallet-begins-a-batch-early");
+        self.created_at_ms.max(self.batch.filter(|_| goes_with_batch).and_then(|it| it.due_ms))
+    }
+
     /// It was first made no later than this. A task of release 0.8.0 may have neither time.
     pub fn made_by_ms(&self) -> Option<u64> {
         self.created_at_ms.or(self.arrived_ms)

@@ -2,13 +2,10 @@
 
 use headwater_format::{Address, Answer, Entry, EntryId, HeadId, TransferId};
 
-use crate::{Ending, IdHash, Order, Scope, SeriesId};
+use crate::{Ending, IdHash, Order, Scope, Sender, SeriesId};
 
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
-
-/// The hash of a token. That of an order is one of the wallet's file.
-pub type Caller = [u8; 32];
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
@@ -22,8 +19,8 @@ pub struct Request {
     pub is_bulk: bool,
     /// The customer's token that orders it. A new order is cancelled once that is replaced.
     pub token: Option<SeriesId>,
-    /// A pending order is cancelled once this may no longer pay it.
-    pub caller: Option<Caller>,
+    /// A pending order is cancelled once none of its senders may pay it, unless it has none at all.
+    pub senders: Vec<Sender>,
     /// When it reached the wallet, by the wallet's clock.
     pub arrived_ms: Option<u64>,
     /// It takes no id, whatever its action, and its date and order count for no other request.
@@ -39,7 +36,7 @@ impl Request {
             valid_until: None,
             is_bulk: false,
             token: None,
-            caller: None,
+            senders: Vec::new(),
             arrived_ms: None,
             only_asks: false,
         }

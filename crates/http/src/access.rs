@@ -80,6 +80,10 @@ impl Access {
         self.0.borrow().get(&token).cloned()
     }
 
+    pub fn tokens_in_file(&self) -> Vec<TokenId> {
+        self.0.borrow().keys().copied().collect()
+    }
+
     /// It changes at each reload.
     pub fn reloads(&self) -> watch::Receiver<impl Sized + use<>> {
         self.0.subscribe()

@@ -74,17 +74,10 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         54_184, 127_107, 150_045, 170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523,
         717_131, 745_077, 2_074_397, 2_131_543, 3_053_812, 5_062_487, 10_001_173, 10_004_909,
         10_009_524, 10_011_060, 10_012_276, 10_020_332, 10_044_312, 10_053_317, 10_004_749,
-        10_014_449, 10_019_116, 20_025_421,
+        10_014_449, 10_019_116, 20_025_421, 34_135_824,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stopped id's snapshot changes")]
-fn a_stopped_id_keeps_its_snapshot_whatever_a_thief_has_linked() {
-    let verdict = simulate_wallets(34_135_824).verdict;
-    assert!(verdict.is_ok(), "known issue: a stopped id's snapshot changes: {verdict:?}");
 }
 
 #[test]

@@ -1,28 +1,80 @@
-//! Which token of the wallet's file stands behind each pending order.
+//! Which tokens stand behind each pending order, and how two partners name them to each other.
 
 use axum::http::HeaderMap;
-use headwater_book::Caller;
-use headwater_format::{Address, Hash};
+use headwater_book::{Caller, Sender, SeriesId, Task};
+use headwater_format::{Address, Hash, hash_of};
 use headwater_http::access::{Access, Grant};
 use headwater_http::{Scope, TokenId};
 use tokio::sync::watch;
 
 use crate::core::Handle;
 
-/// With it, a wallet that hands orders over names their token's hash.
+/// Stands for a single order's `ordered_with`, a field that a partner of release 0.8.0 would refuse.
 pub const HEADER: &str = "headwater-ordered-with";
+pub const PATH: &str = "/v1/order-tokens";
+/// The most orders in one request to [`PATH`].
+pub const MAX_ASKED: usize = 500;
+/// The most tokens that a hand-over names for one order.
+const MAX_NAMED: usize = 2;
 
 pub fn may_pay(access: &Access, caller: Caller, from: &Address) -> bool {
     let grant = access.in_file(TokenId::from_bytes(caller));
     grant.is_some_and(|it| it.require(Scope::Pay).is_ok() && it.covers(from))
 }
 
-/// A partner's token stands in for one that only the partner lists, which cancels the order if it must.
-pub fn of_request(access: &Access, grant: &Grant, headers: &HeaderMap) -> Caller {
-    let named = headers.get(HEADER).and_then(|it| it.to_str().ok()?.parse::<Hash>().ok());
-    let named = named.map(|hash| TokenId::from_bytes(hash.0));
-    let is_good = |token: &TokenId| grant.has_no_limits() && access.in_file(*token).is_some();
-    named.filter(is_good).unwrap_or(grant.token()).to_bytes()
+pub fn in_header(headers: &HeaderMap) -> Vec<Hash> {
+    let text = headers.get(HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    text.split(',').filter_map(|hash| hash.parse().ok()).collect()
+}
+
+/// The partner's token stands in for a customer's, and for one that only the partner lists. So nobody
+/// makes an order outlast its own token by posing as the partner.
+pub fn of_request(
+    access: &Access,
+    grant: &Grant,
+    named: &[Hash],
+    customer: Option<SeriesId>,
+) -> Vec<Sender> {
+    let own = grant.token().to_bytes();
+    let sender = |token| match access.in_file(TokenId::from_bytes(token)) {
+        Some(_) if grant.has_no_limits() => Sender::listed(token),
+        _ => Sender { token, judged_by: Some(own) },
+    };
+    let named = named.iter().take(MAX_NAMED).map(|hash| hash.0).chain(customer.map(of_customer));
+    let senders = Vec::from_iter(named.map(sender));
+    if senders.is_empty() { vec![Sender::listed(own)] } else { senders }
+}
+
+fn of_customer(token: SeriesId) -> Caller {
+    hash_of("customer's token", &token).0
+}
+
+/// The tokens for whose sake this wallet would pay the order.
+pub fn to_hand_over(access: &Access, task: &Task) -> Vec<Hash> {
+    let newest_first = task.senders.iter().rev().filter(|it| is_good(access, task, it));
+    newest_first.take(MAX_NAMED).map(|it| Hash(it.token)).collect()
+}
+
+fn is_good(access: &Access, task: &Task, sender: &Sender) -> bool {
+    let order = task.order.as_ref();
+    order.is_some_and(|it| sender.judged_by.is_none_or(|token| may_pay(access, token, &it.from)))
+}
+
+/// The aliases of the order's tokens that this wallet itself finds good.
+pub fn vouched_for(access: &Access, task: &Task) -> Vec<Hash> {
+    let listed = task.senders.iter().filter(|it| it.is_listed() && is_good(access, task, it));
+    let customer = task.token.filter(|_| task.senders.is_empty()).map(of_customer);
+    listed.map(|it| it.token).chain(customer).map(alias).collect()
+}
+
+/// With the token's own hash, whoever asks could hand orders over in its name.
+pub fn alias(token: Caller) -> Hash {
+    hash_of("token's alias", &token)
+}
+
+/// The partner may have another order under the same id.
+pub fn digest(task: &Task) -> Hash {
+    hash_of("pending order", &task.order)
 }
 
 /// Ends when the core does.

@@ -2,6 +2,7 @@
 //! costs only time.
 
 mod hand_over;
+mod senders;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,6 +105,7 @@ pub async fn run(service: &Arc<ServiceState>) {
     tokio::select! {
         _ = take_turns(service) => {}
         _ = learn_ids(service) => {}
+        _ = senders::learn(service) => {}
         _ = learn_sub_accounts(service) => {}
     }
 }

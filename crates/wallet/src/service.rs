@@ -101,7 +101,8 @@ impl Service {
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_tokens_from(&path)?;
         let access = server.access().clone();
-        core.wallet().judge_callers_by(move |caller, from| callers::may_pay(&access, caller, from));
+        let may_pay = move |caller, from: &_| callers::may_pay(&access, caller, from);
+        core.wallet().judge_callers_by(may_pay, role == Role::Standby);
         Ok(Self {
             path,
             readers,

@@ -1,11 +1,12 @@
 //! The pending orders of a token that is taken out of the wallet's file.
 
+use headwater_format::hash_of;
 use headwater_http::Token;
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::firm::{Firm, Service, init};
-use super::liar::Lie;
+use super::liar::{Liar, Lie};
 use super::lies::firm_with_liar;
 use crate::support::run;
 
@@ -69,28 +70,80 @@ async fn a_reload_ends_an_order_that_a_partner_has_handed_over() {
     }
 }
 
+/// A standby that has handed over the shop's orders "resent" and "left", which its partner cannot pay yet.
+struct Pair {
+    firm: Firm,
+    liar: Liar,
+    standby: Service,
+    payer: Service,
+    /// The standby's, with the shop's token.
+    config: Value,
+}
+
+impl Pair {
+    async fn start() -> Self {
+        let (mut firm, liar) = firm_with_liar().await;
+        firm.config["members"].as_array_mut().unwrap().pop();
+        let (mut config, shop) = with_token(&firm, json!({}));
+        let mut standby = firm.serve("first", &config, init).await;
+        standby.pay("early", 1).await;
+        let payer = firm.serve("second", &config, |home| _ = run(home, "wallet init")).await;
+        payer.pay("later", 1).await;
+        liar.tell(Lie::DropsPayments);
+        submit_with(&mut standby, &shop, "resent").await;
+        submit_with(&mut standby, &shop, "left").await;
+        config["partner"] = json!({ "url": *payer.url.lock().unwrap(), "token_file": "../token" });
+        standby.restart_with(&config).await;
+        payer.status_when(|it| it["pending"] == 2).await;
+        Self { firm, liar, standby, payer, config }
+    }
+
+    async fn assert_only_the_resent_one_is_paid(&self) {
+        assert_eq!(ending(&self.payer, "left").await, "cancelled");
+        self.liar.tell(Lie::None);
+        assert_eq!(ending(&self.payer, "resent").await, "saved");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a standby goes by an order's old token")]
 async fn a_standby_cancels_no_order_that_its_partner_has_had_again_with_a_new_token() {
+    let mut pair = Pair::start().await;
+    assert_eq!(pair.payer.submit("resent", 900).await["status"], "pending");
+    pair.config["api"] = pair.firm.config["api"].clone();
+    pair.standby.restart_with(&pair.config).await;
+    pair.assert_only_the_resent_one_is_paid().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_hand_over_does_not_put_an_order_back_under_its_old_token() {
+    let pair = Pair::start().await;
+    assert_eq!(pair.payer.submit("resent", 900).await["status"], "pending");
+    let mut alone = pair.config.clone();
+    alone.as_object_mut().unwrap().remove("partner");
+    pair.standby.restart_with(&alone).await;
+    assert_eq!(pair.standby.submit("last", 1).await["status"], "pending");
+    pair.standby.restart_with(&pair.config).await;
+    pair.payer.status_when(|it| it["pending"] == 3).await;
+    pair.standby.process.kill();
+    pair.payer.reload_with(&pair.firm.config);
+    pair.assert_only_the_resent_one_is_paid().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_that_poses_as_a_customers_ends_with_the_token_that_sent_it() {
     let (mut firm, liar) = firm_with_liar().await;
     firm.config["members"].as_array_mut().unwrap().pop();
-    let (mut config, shop) = with_token(&firm, json!({}));
-    let mut first = firm.serve("first", &config, init).await;
-    first.pay("early", 1).await;
-    let second = firm.serve("second", &config, |home| _ = run(home, "wallet init")).await;
-    second.pay("later", 1).await;
-    liar.tell(Lie::DropsPayments);
-    submit_with(&mut first, &shop, "resent").await;
-    submit_with(&mut first, &shop, "left").await;
-    config["partner"] = json!({ "url": *second.url.lock().unwrap(), "token_file": "../token" });
-    first.restart_with(&config).await;
-    second.status_when(|it| it["pending"] == 2).await;
-    assert_eq!(second.submit("resent", 900).await["status"], "pending");
-    config["api"] = firm.config["api"].clone();
-    first.restart_with(&config).await;
-    // The standby hands its verdicts over in order, so this one comes last.
-    assert_eq!(ending(&second, "left").await, "cancelled");
+    let (config, shop) = with_token(&firm, json!({}));
+    let mut wallet = firm.serve("first", &config, init).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    liar.tell(Lie::DropsTransfers);
+    let (own, mut order) = (std::mem::replace(&mut wallet.token, shop), wallet.order("loot", 900));
+    let series = hash_of("wallet series", &firm.account).to_string();
+    order["ordered_by"] = json!(format!("headwater.series.{series:.16}.{:016x}", 1));
+    let is_pending = |it: &Value| it["status"] == "pending";
+    wallet.until(Method::POST, "/v1/payments?wait_ms=0", &order, is_pending).await;
+    wallet.token = own;
+    wallet.restart_with(&firm.config).await;
     liar.tell(Lie::None);
-    let status = ending(&second, "resent").await;
-    assert!(status == "saved", "known issue: a standby goes by an order's old token");
+    assert_eq!(ending(&wallet, "loot").await, "cancelled");
 }

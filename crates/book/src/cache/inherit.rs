@@ -184,7 +184,7 @@ impl Task {
             batch: None,
             is_bulk,
             token: None,
-            caller: None,
+            senders: Vec::new(),
             arrived_ms: None,
         }
     }

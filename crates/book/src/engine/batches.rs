@@ -28,8 +28,8 @@ pub struct Batch {
 }
 
 impl<R: Rows> Engine<R> {
-    /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` is taken whatever the
-    /// addresses have, as its ids are pending already.
+    /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` that is not covered
+    /// fails and is not refused, as its ids are pending already.
     pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>, rest: Option<Rest>) {
         let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
         self.batches.push(Batch {
@@ -72,7 +72,7 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
-        let (mut tasks, mut is_begun, rest) = (Vec::new(), false, batch.rest);
+        let (mut tasks, mut is_begun, rest) = (Vec::new(), batch.rest.is_some(), batch.rest);
         for request in &batch.requests {
             match self.consider(IdHash::of(&request.id), request)? {
                 Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
@@ -84,6 +84,7 @@ impl<R: Rows> Engine<R> {
         }
         let (mut new, mut places, mut needs) =
             (Vec::<Task>::new(), HashMap::new(), BTreeMap::new());
+        let due_ms = tasks.iter().filter_map(|task| task.created_at_ms).max();
         for task in tasks {
             let place = *places.entry(task.key).or_insert(new.len());
             if let Some(first) = new.get(place) {
@@ -92,19 +93,18 @@ impl<R: Rows> Engine<R> {
                     None => continue,
                 }
             }
-            if let Some(order) = task
-                .order
-                .as_ref()
-                .filter(|_| task.verdict.is_none() && rest.is_none() && !self.has_ended())
-            {
+            if let Some(order) = task.order.as_ref().filter(|_| {
+                task.verdict.is_none() && rest != Some(Rest::Failed) && !self.has_ended()
+            }) {
                 *needs.entry(order.pocket()).or_insert(0) += u128::from(order.cost());
             }
             let verdict =
                 task.verdict.or((rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
             let name = new.first().map_or(task.key, |first| first.key);
-            let batch = Some(u128::from_be_bytes(name.0) as u64);
+            let batch = Some(BatchId { name: u128::from_be_bytes(name.0) as u64, due_ms });
             new.push(Task { is_funded: true, batch, verdict, ..task });
         }
+        needs.retain(|_, _| rest.is_none() || !mutant("wallet-takes-any-rest"));
         if !new.is_empty() && self.standing() != Standing::Current {
             return Ok(Some(Err(self.refusal_to_wait())));
         } else if new.iter().any(|task| self.is_full_for(task, new.len())) && !self.has_ended() {

@@ -1,9 +1,10 @@
-//! A pending order ends with the token of the wallet's file that last sent it.
+//! A pending order ends once no token of the wallet's file that has sent it may pay it.
 //! See `journal/bugs/an-order-outlived-a-token-of-the-file.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::Address;
+use headwater_mutants::mutant;
 
 use super::Engine;
 use crate::*;
@@ -13,67 +14,127 @@ type MayPay = Box<dyn Fn(Caller, &Address) -> bool + Send>;
 #[derive(Default)]
 pub struct Callers {
     may_pay: Option<MayPay>,
+    has_partner: bool,
     unchecked: Vec<IdHash>,
+    /// Orders that have no good token here, and may have one at the partner. None of them is signed.
+    held: BTreeSet<IdHash>,
     /// How many pending ids each has that have no order.
     cancellations: BTreeMap<Option<Caller>, usize>,
+}
+
+fn first_token(task: &Task) -> Option<Caller> {
+    task.senders.first().map(|sender| sender.token)
 }
 
 impl Callers {
     pub fn count(&mut self, task: &Task, is_in: bool) {
         if task.order.is_none() {
-            let count = self.cancellations.remove(&task.caller).unwrap_or(0);
+            let count = self.cancellations.remove(&first_token(task)).unwrap_or(0);
             let count = if is_in { count + 1 } else { count - 1 };
-            self.cancellations.extend((count > 0).then_some((task.caller, count)));
+            self.cancellations.extend((count > 0).then_some((first_token(task), count)));
         }
     }
 
-    pub fn cancellations_of(&self, caller: Option<Caller>) -> usize {
-        self.cancellations.get(&caller).copied().unwrap_or(0)
+    /// Those of the token that has sent this one.
+    pub fn cancellations_beside(&self, task: &Task) -> usize {
+        self.cancellations.get(&first_token(task)).copied().unwrap_or(0)
     }
 
     pub fn note_task(&mut self, task: &Task) {
-        self.unchecked.extend(task.caller.map(|_| task.key));
+        self.unchecked.extend(first_token(task).map(|_| task.key));
+    }
+
+    pub fn holds(&self, key: IdHash) -> bool {
+        self.held.contains(&key)
     }
 }
 
 impl<R: Rows> Engine<R> {
-    /// `may_pay` says whether a caller may pay from an address at that moment. Give it before the first poll.
+    /// `may_pay` says whether a caller may pay from an address at that moment. Give it before the first
+    /// poll. A wallet that `has_partner` only holds an order back, until [`Self::cancel_if_held`].
     pub fn judge_callers_by(
         &mut self,
         may_pay: impl Fn(Caller, &Address) -> bool + Send + 'static,
+        has_partner: bool,
     ) {
         self.callers.may_pay = Some(Box::new(may_pay));
+        self.callers.has_partner = has_partner && !mutant("wallet-cancels-without-its-partner");
     }
 
-    /// Call it when callers may have lost rights.
+    /// Call it when callers' rights may have changed.
     pub fn check_callers(&mut self) {
         self.callers.unchecked = self.open_in_order();
     }
 
-    /// So an order outlasts the old token of a program that has changed over to a new one.
-    pub(super) fn note_resend(&mut self, key: IdHash, request: &Request) {
-        let task = &self.open[&key].task;
-        if request.caller.zip(task.caller).is_some_and(|(new, old)| new != old)
-            && !request.is_look()
-            && request.action.order() == task.order.as_ref()
-        {
-            self.amend(key, |open| open.task.caller = request.caller);
-            self.effects.tasks.push(self.open[&key].task.clone());
+    /// The orders that wait for the partner's word on their tokens.
+    pub fn held_orders(&mut self) -> BTreeSet<IdHash> {
+        self.follow_callers();
+        self.callers
+            .held
+            .retain(|key| self.open.get(key).is_some_and(|it| it.task.verdict.is_none()));
+        self.callers.held.clone()
+    }
+
+    /// Call it once the partner has been asked about an order that was held by then.
+    pub fn cancel_if_held(&mut self, key: IdHash) {
+        self.follow_callers();
+        if self.callers.held.remove(&key) && self.open.contains_key(&key) {
+            self.cancel(key);
+        }
+    }
+
+    /// These have sent the same order too. So it outlasts the old token of a program that has changed
+    /// over to a new one.
+    pub fn add_senders(&mut self, key: IdHash, senders: &[Sender]) {
+        let Some(task) = self.open.get_mut(&key).map(|open| &mut open.task) else { return };
+        // With none, it depends on no token of the file.
+        if task.senders.is_empty() {
+            return;
+        }
+        let mut has_changed = false;
+        for sender in senders {
+            has_changed |= sender.join(&mut task.senders);
+        }
+        if has_changed {
+            self.effects.tasks.push(task.clone());
             self.callers.unchecked.push(key);
+        }
+    }
+
+    pub(super) fn note_resend(&mut self, key: IdHash, request: &Request) {
+        let at_present = |it: &Order| Order { from: self.present(it.from), ..it.clone() };
+        let order = self.open[&key].task.order.as_ref().map(at_present);
+        if !request.is_look() && order.is_some() && request.action.order() == order.as_ref() {
+            self.add_senders(key, &request.senders);
         }
     }
 
     /// It comes before anything is signed.
     pub(super) fn follow_callers(&mut self) {
         for key in std::mem::take(&mut self.callers.unchecked) {
-            if let Some(may_pay) = &self.callers.may_pay
-                && let Some(Task { caller: Some(caller), order: Some(order), .. }) =
-                    self.open.get(&key).map(|open| &open.task)
-                && !may_pay(*caller, &order.from)
-                && !may_pay(*caller, &self.present(order.from))
-            {
-                self.cancel(key);
+            let Some(open) = self.open.get(&key).filter(|it| it.task.verdict.is_none()) else {
+                continue;
+            };
+            let has_changed = match self.is_wanted(&open.task) {
+                true => self.callers.held.remove(&key),
+                false if self.callers.has_partner => self.callers.held.insert(key),
+                false => {
+                    self.cancel(key);
+                    continue;
+                }
+            };
+            if has_changed {
+                self.reconsider(key);
             }
         }
+    }
+
+    fn is_wanted(&self, task: &Task) -> bool {
+        let (Some(may_pay), Some(order)) = (&self.callers.may_pay, &task.order) else {
+            return true;
+        };
+        let is_good =
+            |token| may_pay(token, &order.from) || may_pay(token, &self.present(order.from));
+        task.senders.is_empty() || task.senders.iter().any(|it| it.judged_by.is_none_or(is_good))
     }
 }

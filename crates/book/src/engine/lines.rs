@@ -83,7 +83,7 @@ impl Open {
 #[derive(Default)]
 pub struct Lines {
     arrivals: u64,
-    /// By `created_at` and arrival.
+    /// By [`Task::due_ms`] and arrival.
     pub early: BTreeMap<(u64, u64), IdHash>,
     /// Those of any line that a new height can expire, by `valid_until` and arrival.
     pub deadlines: BTreeMap<(u64, u64), IdHash>,
@@ -162,9 +162,12 @@ impl<R: Rows> Engine<R> {
     }
 
     fn line_for(&self, task: &Task, is_offer_seen: bool) -> Line {
-        match task.created_at_ms > Some(self.clock.time_ms()) && !mutant("wallet-signs-early") {
+        match task.due_ms() > Some(self.clock.time_ms()) && !mutant("wallet-signs-early") {
             true => Line::Early,
             false if task.verdict.is_some() || task.order.is_none() => Line::Verdicts,
+            false if self.callers.holds(task.key) && !mutant("wallet-pays-a-held-order") => {
+                Line::Aside
+            }
             false if !is_offer_seen && self.doubts_offer(task) => Line::Offers,
             false => Line::Purse,
         }
@@ -219,9 +222,7 @@ impl<R: Rows> Engine<R> {
             set(&mut self.lines.deadlines, (last, *arrival), key);
         }
         match line {
-            Line::Early => {
-                set(&mut self.lines.early, (task.created_at_ms.unwrap_or(0), *arrival), key)
-            }
+            Line::Early => set(&mut self.lines.early, (task.due_ms().unwrap_or(0), *arrival), key),
             Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
             Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
             Line::List(_) => {

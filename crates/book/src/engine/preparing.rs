@@ -98,6 +98,11 @@ impl<R: Rows> Engine<R> {
         });
     }
 
+    /// Whether it leaves paying to its partner, also while it is barred.
+    pub fn stands_by(&self) -> bool {
+        self.stands_by
+    }
+
     pub(super) fn set_standing_by(&mut self, stands_by: bool) {
         if std::mem::replace(&mut self.stands_by, stands_by) != stands_by {
             self.prepare_again();

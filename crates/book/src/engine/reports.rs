@@ -86,14 +86,15 @@ impl<R: Rows> Engine<R> {
 
     fn open_tasks_of(&self, counts: impl Fn(&Order) -> bool) -> impl Iterator<Item = Task> {
         let counts = move |key: &IdHash| self.open[key].task.order.as_ref().is_none_or(&counts);
-        let task = |key| {
-            let task = &self.open[&key].task;
-            let is_void =
-                task.order.as_ref().is_some_and(|it| it.is_void_at(self.present(it.from)));
-            let verdict = task.verdict.or(is_void.then_some(Unpaid::Cancelled));
-            Task { order: self.report_open(key).order, verdict, ..task.clone() }
-        };
-        self.open_in_order().into_iter().filter(counts).map(task)
+        self.open_in_order().into_iter().filter(counts).filter_map(|key| self.open_task(key))
+    }
+
+    /// One of [`Self::open_tasks`].
+    pub fn open_task(&self, key: IdHash) -> Option<Task> {
+        let task = &self.open.get(&key)?.task;
+        let is_void = task.order.as_ref().is_some_and(|it| it.is_void_at(self.present(it.from)));
+        let verdict = task.verdict.or(is_void.then_some(Unpaid::Cancelled));
+        Some(Task { order: self.report_open(key).order, verdict, ..task.clone() })
     }
 
     /// The oldest pending ids whose order `counts`. None while some of them may have ended.

@@ -43,22 +43,31 @@ impl<R: Rows> Engine<R> {
     }
 
     fn displaces(&self, rival: &Record, record: &Record) -> bool {
-        let is_of_last_head = || {
-            record.head.is_none()
-                && rival.head.is_some()
-                && (rival.ending == record.ending || self.is_inherited(rival))
-        };
         let hides_payment = record.is_paid() && !rival.is_paid();
         match (self.is_thiefs(rival), self.is_thiefs(record)) {
             _ if mutant("wallet-keeps-a-late-ending") => false,
             (true, false) => false,
             (false, true) => true,
-            _ if self.sources.is_before(rival.spot, record.spot) || is_of_last_head() => true,
+            _ if self.is_surely_before(rival, record) => true,
+            // Or each would displace the other in turn.
+            _ if self.is_surely_before(record, rival)
+                && !mutant("wallet-lets-endings-take-turns") =>
+            {
+                false
+            }
             _ => {
                 self.came_before_link(rival, record)
                     && (!hides_payment || self.shared_ids(rival, record))
             }
         }
+    }
+
+    /// Whether the other's book had this ending, or would have had it from the last head.
+    fn is_surely_before(&self, ending: &Record, other: &Record) -> bool {
+        let is_of_last_head = other.head.is_none()
+            && ending.head.is_some()
+            && (ending.ending == other.ending || self.is_inherited(ending));
+        is_of_last_head || self.sources.is_before(ending.spot, other.spot)
     }
 
     fn is_thiefs(&self, record: &Record) -> bool {
@@ -125,10 +134,10 @@ impl<R: Rows> Engine<R> {
         let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
         let mut unseen = vec![(source, record.spot.snapshot)];
         while let Some((next, snapshot)) = unseen.pop() {
-            let Progress { intakes, earlier_intakes, .. } = &self.sources[next];
-            let all = intakes.iter().chain(earlier_intakes.iter().map(|it| (&it.0, &it.1)));
-            for (by, intake) in all.filter(|it| snapshot <= it.1.through) {
-                let book = Source::Book(*by);
+            for (by, intake) in
+                self.sources[next].all_intakes().filter(|it| snapshot <= it.1.through)
+            {
+                let book = Source::Book(by);
                 if self.is_firms(book) {
                     let waits = matches!(source, Source::Book(_))
                         && !mutant("wallet-believes-an-early-adoption");
@@ -172,10 +181,7 @@ impl<R: Rows> Engine<R> {
             .sources
             .iter()
             .filter(|it| it.1.intakes.contains_key(&book) && is_it(it.0))
-            .flat_map(|(_, it)| {
-                let earlier = it.earlier_intakes.iter().filter(|it| it.0 == book).map(|it| it.1);
-                earlier.chain([it.intakes[&book]])
-            });
+            .flat_map(|(_, it)| it.all_intakes().filter(|it| it.0 == book).map(|it| it.1));
         match intakes.map(|it| it.spot).min() {
             Some(spot) => (whole.is_none() && link < spot).then_some(spot.snapshot),
             None if mutant("wallet-believes-an-unfinished-book") => None,
@@ -203,7 +209,26 @@ impl<R: Rows> Engine<R> {
         let is_too_early = self.completion_after(later, link.spot).is_some()
             && (!rival.is_stopped()
                 || (rival.is_older_than(link) && !mutant("wallet-lets-a-thief-undo-a-stop")));
-        is_too_early || (!rival.is_stopped() && (had_book || is_former || !self.is_firms(later)))
+        let mut accounts = link.order.iter().map(|it| it.from.account()).chain([book.account]);
+        let has_left_it = rival.is_older_than(link)
+            && accounts
+                .any(|account| self.had_adopted(earlier, Scope { account, ..book }, link.spot))
+            && !mutant("wallet-forgets-a-closed-books-stop");
+        is_too_early
+            || has_left_it
+            || (!rival.is_stopped() && (had_book || is_former || !self.is_firms(later)))
+    }
+
+    /// Whether `book` had the account's memos before that link, and so was the account's book once.
+    fn had_adopted(&self, book: Source, account: Scope, link: Spot) -> bool {
+        let (mut seen, mut unseen) = (BTreeSet::new(), vec![Source::Memos(account)]);
+        while let Some(next) = unseen.pop() {
+            let intakes = self.sources.get(next).into_iter().flat_map(Progress::all_intakes);
+            let earlier = intakes
+                .filter(|(by, it)| by.head == account.head && it.spot.snapshot < link.snapshot);
+            unseen.extend(earlier.map(|it| Source::Book(it.0)).filter(|it| seen.insert(*it)));
+        }
+        seen.contains(&book)
     }
 
     /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an

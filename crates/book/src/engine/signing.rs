@@ -59,8 +59,8 @@ impl<R: Rows> Engine<R> {
             return;
         }
         self.recall_aside();
-        while let Some((&(created_at_ms, _), &key)) = self.lines.early.first_key_value()
-            && !self.awaits_clock(created_at_ms)
+        while let Some((&(due_ms, _), &key)) = self.lines.early.first_key_value()
+            && !self.awaits_clock(due_ms)
         {
             self.enqueue(key);
         }

@@ -163,7 +163,7 @@ impl<R: Rows> Engine<R> {
             batch: None,
             is_bulk: request.is_bulk,
             token: request.token,
-            caller: request.caller,
+            senders: request.senders.clone(),
             arrived_ms: request.arrived_ms,
         })
     }
@@ -235,7 +235,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn is_full_for(&self, task: &Task, more: usize) -> bool {
         let own = match &task.order {
             Some(order) => self.lines.purses.get(&order.pocket()).map_or(0, |purse| purse.pending),
-            None => self.callers.cancellations_of(task.caller),
+            None => self.callers.cancellations_beside(task),
         };
         self.open.len() + more > MAX_PENDING * if own + more <= FAIR_SHARE { 2 } else { 1 }
     }
@@ -260,10 +260,15 @@ impl<R: Rows> Engine<R> {
         if self.open[&key].task.verdict.is_none() {
             self.amend(key, |open| open.task.verdict = Some(why));
             self.effects.tasks.push(self.open[&key].task.clone());
-            match self.open[&key].line {
-                Line::Signed | Line::SignedUnpaid => self.setbacks.is_outdated = true,
-                _ => self.enqueue(key),
-            }
+            self.reconsider(key);
+        }
+    }
+
+    /// What is to become of this pending id has changed.
+    pub(super) fn reconsider(&mut self, key: IdHash) {
+        match self.open[&key].line {
+            Line::Signed | Line::SignedUnpaid => self.setbacks.is_outdated = true,
+            _ => self.enqueue(key),
         }
     }
 

@@ -13,21 +13,21 @@ use crate::*;
 #[derive(Default)]
 pub struct Wholes {
     /// What each batch has yet to take from each pocket.
-    needs: BTreeMap<u64, BTreeMap<Pocket, u128>>,
+    needs: BTreeMap<BatchId, BTreeMap<Pocket, u128>>,
     /// Whether it is covered, as found since transfers were last dropped, or a purse got poorer.
-    findings: BTreeMap<u64, bool>,
+    findings: BTreeMap<BatchId, bool>,
     /// Those that were found to need listings since the last poll.
-    unknown: BTreeSet<u64>,
+    unknown: BTreeSet<BatchId>,
     /// The first listing by which it may be found not to be.
-    first_listings: BTreeMap<u64, u64>,
+    first_listings: BTreeMap<BatchId, u64>,
     /// The book shows that an order of these has had too little.
-    failed: BTreeSet<u64>,
+    failed: BTreeSet<BatchId>,
     /// Those whose next order waits for another pocket's listing.
     waiting: BTreeSet<Pocket>,
 }
 
 impl Wholes {
-    pub fn count(&mut self, batch: u64, pocket: Pocket, amount: u128, is_in: bool) {
+    pub fn count(&mut self, batch: BatchId, pocket: Pocket, amount: u128, is_in: bool) {
         let needs = self.needs.entry(batch).or_default();
         let need = needs.entry(pocket).or_default();
         *need = if is_in { *need + amount } else { *need - amount };
@@ -74,7 +74,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// If it is not known, `asker` gets another turn in the next poll.
-    fn is_covered(&mut self, batch: u64, asker: Pocket) -> Option<bool> {
+    fn is_covered(&mut self, batch: BatchId, asker: Pocket) -> Option<bool> {
         if let Some(finding) = self.wholes.findings.get(&batch) {
             return Some(*finding);
         } else if self.wholes.unknown.contains(&batch) {

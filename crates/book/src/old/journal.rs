@@ -156,7 +156,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
         batch: None,
         is_bulk: false,
         token: None,
-        caller: None,
+        senders: Vec::new(),
         arrived_ms: None,
     };
     Some((head, number, tasks.into_iter().map(task).collect()))

@@ -65,7 +65,7 @@ impl World {
             valid_until: *valid_until,
             is_bulk: *is_bulk,
             token: None,
-            caller: None,
+            senders: Vec::new(),
             arrived_ms: Some(self.wall_ms()),
             only_asks: false,
         }

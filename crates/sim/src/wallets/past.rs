@@ -260,7 +260,7 @@ impl World {
                         batch: None,
                         is_bulk,
                         token: None,
-                        caller: None,
+                        senders: Vec::new(),
                         arrived_ms: None,
                     };
                     tasks.extend(past.pending.contains_key(&task.id).then_some(task));

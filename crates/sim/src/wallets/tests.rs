@@ -13,6 +13,7 @@ mod notes;
 mod payouts;
 mod proofs;
 mod reuses;
+mod senders;
 mod stops;
 mod thieves;
 mod turns;

@@ -16,9 +16,10 @@ fn one_callers_cancellations_leave_room_for_the_others() {
         Contents::open(folder.path(), Some(HeadId([1; 32])), Kind::Service(&[])).unwrap();
     let mut wallet = Engine::new(config, contents.cache, Vec::new()).unwrap();
     let mut is_taken = |id: String, action, caller| {
-        let (created_at_ms, caller) = (Some(60_000), Some([caller; 32]));
+        let (created_at_ms, senders) =
+            (Some(60_000), vec![headwater_book::Sender::listed([caller; 32])]);
         wallet
-            .request(Request { created_at_ms, caller, ..Request::new(id, action) })
+            .request(Request { created_at_ms, senders, ..Request::new(id, action) })
             .unwrap()
             .is_ok()
     };

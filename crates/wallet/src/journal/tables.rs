@@ -100,7 +100,7 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
         batch: None,
         is_bulk: false,
         token: None,
-        caller: None,
+        senders: Vec::new(),
         arrived_ms: None,
     }
 }

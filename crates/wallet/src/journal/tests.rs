@@ -23,7 +23,7 @@ pub fn task(id: &str) -> Task {
         batch: None,
         is_bulk: false,
         token: None,
-        caller: None,
+        senders: Vec::new(),
         arrived_ms: None,
     }
 }

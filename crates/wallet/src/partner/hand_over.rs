@@ -43,11 +43,10 @@ impl HandOver {
         }
         let pending = service.core.inspect(|wallet| wallet.open_tasks(usize::MAX)).await;
         let (parcels, mut outcome) = (self.parcels(pending.context("stopping")?), Ok(()));
-        for tasks in parcels.into_iter().take(REQUESTS_AT_ONCE) {
-            let mut request = request(service, partner, &tasks).query(&[("wait_ms", 0)]);
-            if let Some(caller) = tasks[0].caller {
-                request = request.header(callers::HEADER, Hash(caller).to_string());
-            }
+        let requests =
+            parcels.into_iter().filter_map(|it| Some((request(service, partner, &it)?, it)));
+        for (request, tasks) in requests.take(REQUESTS_AT_ONCE) {
+            let request = request.query(&[("wait_ms", 0)]);
             match partner.send::<IgnoredAny>(request).await {
                 Ok(_) => self.taken.extend(tasks.iter().map(|it| (it.key, it.verdict))),
                 Err(error) if error.is::<ApiError>() => {
@@ -89,32 +88,44 @@ fn order_of(task: &Task) -> Option<&Order> {
     task.order.as_ref().filter(|_| !is_barred)
 }
 
-fn request(service: &ServiceState, partner: &RemoteWallet, tasks: &[Task]) -> RequestBuilder {
+/// None while an order has no good token. It is soon cancelled, unless the partner knows one.
+fn request(
+    service: &ServiceState,
+    partner: &RemoteWallet,
+    tasks: &[Task],
+) -> Option<RequestBuilder> {
     let first = &tasks[0];
-    match order_of(first) {
+    let tokens_of = |task: &Task| {
+        let tokens = callers::to_hand_over(&service.access, task);
+        (task.senders.is_empty() || !tokens.is_empty()).then_some(tokens)
+    };
+    Some(match order_of(first) {
         Some(_) if first.batch.is_some() => {
             let row = |task| {
                 let order = order_of(task)?;
                 let mut row = json!(service.resend(task, order).1);
                 row["kind"] = json!(order.kind());
+                row["ordered_with"] = json!(tokens_of(task)?);
                 Some(row)
             };
             let has_failed = tasks.iter().any(|it| it.verdict == Some(Unpaid::TooLittle));
             let rest = if has_failed { Rest::Failed } else { Rest::Open };
-            let payments = Vec::from_iter(tasks.iter().filter_map(row));
+            let payments = tasks.iter().map(row).collect::<Option<Vec<_>>>()?;
             let body = json!({ "whole": true, "rest": rest, "payments": payments });
             partner.request(Method::POST, "/v1/batches").json(&body).timeout(BATCH_TIMEOUT)
         }
         Some(order) => {
             let (path, body) = service.resend(first, order);
-            partner.request(Method::POST, path).json(&body).timeout(STATUS_TIMEOUT)
+            let request = partner.request(Method::POST, path).json(&body).timeout(STATUS_TIMEOUT);
+            let tokens = Vec::from_iter(tokens_of(first)?.iter().map(Hash::to_string));
+            request.header(callers::HEADER, tokens.join(","))
         }
         None => {
             let request =
                 partner.request(Method::POST, &format!("/v1/payments/{}/cancel", first.id));
             request.query(&[("created_at", first.created_at_ms.map(Time))]).timeout(STATUS_TIMEOUT)
         }
-    }
+    })
 }
 
 #[test]
@@ -124,8 +135,8 @@ fn it_goes_on_past_what_was_taken_or_refused_and_keeps_a_batch_together() {
     let order = Some(Order::new(address, Output::new(1, address)));
     let task =
         |(id, batch)| Task { order: order.clone(), batch, ..crate::journal::tests::task(id) };
-    let mut pending =
-        [("a", None), ("b", None), ("c", Some(1)), ("d", None), ("e", Some(1))].map(task);
+    let batch = Some(Default::default());
+    let mut pending = [("a", None), ("b", None), ("c", batch), ("d", None), ("e", batch)].map(task);
     let next = |it: &mut HandOver, pending: &[Task]| {
         Vec::from_iter(
             it.parcels(pending.into())

@@ -8,6 +8,7 @@ mod order_body;
 mod orders;
 mod other_assets;
 pub mod room;
+mod senders;
 mod statement;
 mod status;
 mod sub_accounts;
@@ -48,8 +49,9 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let with_room = from_fn_with_state(service.clone(), room::hold_body);
     let [orders, reads] =
         [orders, reads].map(|it| it.route_layer(unrevoked.clone()).route_layer(with_room.clone()));
+    let partners = sub_accounts::changes().merge(senders::routes().route_layer(with_room));
     let [whole, orders, reads, partners] =
-        [whole, orders, reads, sub_accounts::changes()].map(|it| it.layer(in_head.clone()));
+        [whole, orders, reads, partners].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
         .merge(access.guard(Scope::Pay, partners))

@@ -10,7 +10,9 @@ use headwater_book::{
 use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_REFERENCE_BYTES};
-use headwater_format::{Address, Asset, Entry, HeadAddress, Manifest, Offer, Output, Price, Unit};
+use headwater_format::{
+    Address, Asset, Entry, Hash, HeadAddress, Manifest, Offer, Output, Price, Unit,
+};
 use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,8 @@ pub struct OrderBody {
     bulk: Option<bool>,
     /// From the partner: the id of the link that made the customer's token which ordered this.
     ordered_by: Option<String>,
+    /// From the partner: the hashes of the tokens of a file that ordered this.
+    ordered_with: Option<Vec<Hash>>,
     /// From the partner, for an order that a change of address voids: the account's address there.
     ordered_from: Option<Address>,
     /// For an id that the wallet has, in an asset that this head lacks: a manifest that names it.
@@ -212,7 +216,12 @@ impl ServiceState {
             let id = SeriesId::read(id).filter(|_| grant.accounts().is_none());
             id.ok_or_else(|| bad("`ordered_by` is only for the wallet's partner"))
         });
-        let token = self.sub_accounts.origin(grant).map(|made| made.id()).or(handed.transpose()?);
+        let handed = handed.transpose()?;
+        let named = body.ordered_with.unwrap_or_else(|| callers::in_header(headers));
+        let (token, senders) = match self.sub_accounts.origin(grant) {
+            Some(made) => (Some(made.id()), Vec::new()),
+            None => (handed, callers::of_request(&self.access, grant, &named, handed)),
+        };
         let pays_owner = kind == Kind::Withdrawal && body.to.is_none();
         let voids = |from: &Address| Order { from: *from, ..order.clone() }.is_void_at(order.from);
         let action = match body.ordered_from.filter(voids) {
@@ -230,7 +239,7 @@ impl ServiceState {
             valid_until: body.valid_until,
             is_bulk: body.bulk == Some(true),
             token,
-            caller: token.is_none().then(|| callers::of_request(&self.access, grant, headers)),
+            senders,
             arrived_ms: Some(Time::now().0),
             only_asks: false,
         })
@@ -359,6 +368,7 @@ impl ServiceState {
             created_at: task.created_at_ms.map(Time),
             bulk: task.is_bulk.then_some(true),
             ordered_by: task.token.map(SeriesId::text),
+            ordered_with: None,
             ordered_from: (made.is_some()
                 || (output.to_main_ledger && output.address.owner == from.owner))
                 .then_some(*from),

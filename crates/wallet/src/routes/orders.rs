@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
-use headwater_book::{Action, Kind, Order, Refusal, Reply, Request, Rest};
+use headwater_book::{Action, Kind, Order, Refusal, Reply, Request, Rest, Sender};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
@@ -138,7 +138,7 @@ async fn cancel(
         }
     }
     let mut request = query.request(id, Action::Cancel);
-    request.caller = Some(grant.token().to_bytes());
+    request.senders = vec![Sender::listed(grant.token().to_bytes())];
     request.created_at_ms.take_if(|_| !grant.may_create(&request.id));
     service.take(&grant, request, query.wait_ms).await
 }

@@ -56,8 +56,11 @@ fn a_stop_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
         world.signers.push(account(2));
-        world.serve(0)?;
+        // Its book adopts nothing of the side account's, so only the payment's place tells against it.
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        world.wait(2)?;
         world.invoice("rent", 5);
+        world.invoices.all.get_mut("rent").unwrap().orders.reverse();
         world.link_as_thief(
             world.address(MAIN),
             Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped),
@@ -102,20 +105,74 @@ fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a thief who completes a new book undoes a stop")]
 fn a_stop_stands_against_a_payment_by_a_thief_who_has_made_the_new_books_adoptions() {
-    let mut world = World::scripted(0, true).unwrap();
-    world.serve(0).unwrap();
-    world.invoice("rent", 5);
-    let [old, new] = [MAIN, SIDE].map(|it| world.address(it));
-    world.link_as_thief(old, Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped)).unwrap();
-    world.wallets[0].engine = None;
-    world.bind_to_one_book(true).unwrap();
-    let own = Note::Memos { of: world.scope(new), heir: None, digest: None, vouches: Vouches::ALL };
-    world.link_as_thief(new, own).unwrap();
-    world.pay_as_ordered(&[owner()], new, "rent").unwrap();
-    (0..2).for_each(|wallet| world.serve(wallet).unwrap());
-    let resend = world.order_for(1, "rent", MAIN);
-    let is_stopped = has_ended(Unpaid::Stopped)(&world.engine(1).request(resend).unwrap());
-    assert!(is_stopped, "known issue: a thief who completes a new book undoes a stop");
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        let [old, new] = [MAIN, SIDE].map(|it| world.address(it));
+        world.link_as_thief(old, Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped))?;
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        let (of, vouches) = (world.scope(new), Vouches::ALL);
+        world.link_as_thief(new, Note::Memos { of, heir: None, digest: None, vouches })?;
+        world.pay_as_ordered(&[owner()], new, "rent")?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs(
+        "wallet-forgets-a-closed-books-stop",
+        Promise::W2,
+        story,
+        has_ended(Unpaid::Stopped),
+    );
+}
+
+#[test]
+fn an_ending_stands_against_that_thief_although_the_new_book_is_a_new_account() {
+    for why in [Unpaid::Stopped, Unpaid::Cancelled] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.invoice("rent", 5);
+            let side = world.signers.pop().unwrap();
+            world.serve(0)?;
+            world.invoices.all.get_mut("rent").unwrap().is_cancelled = true;
+            world.link_as_thief(world.address(MAIN), Note::Unpaid(IdHash::of("rent"), why))?;
+            world.wallets[0].engine = None;
+            world.signers.push(side);
+            world.bind_to_one_book(true)?;
+            let (of, vouches) = (world.scope(world.address(SIDE)), Vouches::ALL);
+            world
+                .link_as_thief(of.account, Note::Memos { of, heir: None, digest: None, vouches })?;
+            world.pay_as_ordered(&[owner()], of.account, "rent")?;
+            (0..2).try_for_each(|wallet| world.serve(wallet))?;
+            world.pay(1, "rent", MAIN)
+        };
+        assert_needs("wallet-forgets-a-closed-books-stop", Promise::W2, story, has_ended(why));
+    }
+}
+
+#[test]
+fn an_ending_stays_the_same_if_a_thief_has_paid_it_in_an_unfinished_book_and_in_the_next_head() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        let (book, note) = (world.address(MAIN), Note::Paid(IdHash::of("loot")));
+        (0..2).try_for_each(|_| world.link_as_thief(book, note))?;
+        world.settle();
+        world.go_to_next_head()?;
+        let (of, vouches) = (world.scope(book), Vouches::ALL);
+        world.link_as_thief(book, Note::Memos { of, heir: None, digest: None, vouches })?;
+        world.link_as_thief(book, note)?;
+        // Nobody can read this, so no ending is confirmed.
+        let of = Scope { head: headwater_format::HeadId([9; 32]), ..of };
+        world.link_as_thief(book, Note::Book { of, last: None })?;
+        world.serve(0)?;
+        let created_at_ms = Some(0);
+        let look = Request { created_at_ms, ..Request::new("loot".into(), Action::Look) };
+        let [first, second] = [(); 2].map(|()| world.engine(0).request(look.clone()).unwrap());
+        require!(W2, first == second, "it was {first:?}, and is {second:?}");
+        Ok(first)
+    };
+    let is_of_last_head = |reply: &Reply| reply.as_ref().is_ok_and(|it| it.head.is_some());
+    assert_needs("wallet-lets-endings-take-turns", Promise::W2, story, is_of_last_head);
 }

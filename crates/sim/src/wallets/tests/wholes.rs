@@ -38,12 +38,12 @@ fn all_of_a_batch_fails_whose_money_has_gone_at_its_wallet_or_at_the_partner() {
             }
             last_wage(&mut world, wallet)
         };
-        assert_needs(
-            "wallet-pays-part-of-a-batch",
-            Promise::W2,
-            story,
-            has_ended(Unpaid::TooLittle),
-        );
+        let has_failed = has_ended(Unpaid::TooLittle);
+        match wallet {
+            0 => assert_needs("wallet-pays-part-of-a-batch", Promise::W2, story, has_failed),
+            // The partner checks twice: when it takes the rest, and before it pays.
+            _ => (0..SEEDS).for_each(|seed| assert!(has_failed(&story(seed).unwrap()))),
+        }
     }
 }
 
@@ -51,13 +51,66 @@ fn all_of_a_batch_fails_whose_money_has_gone_at_its_wallet_or_at_the_partner() {
 fn money_that_comes_after_one_of_its_orders_has_failed_pays_none_of_the_rest() {
     let story = |seed| {
         let mut world = robbed(seed, 20_000)?;
+        world.invoice("tax", 100);
+        assert!(is_saved(&world.pay(1, "tax", MAIN)?));
+        assert!(has_ended(Unpaid::TooLittle)(&world.pay(1, WAGES[0], MAIN)?));
         world.serve(0)?;
-        assert!(has_ended(Unpaid::TooLittle)(&world.look(0, WAGES[0])?));
         world.fund_now(world.address(MAIN), 5000)?;
         world.serve(0)?;
         last_wage(&mut world, 0)
     };
     assert_needs("wallet-fails-part-of-a-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_batch_with_mixed_dates_is_not_half_paid_if_the_partner_spends_between_them() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        WAGES.into_iter().for_each(|id| _ = world.invoice(id, 500));
+        world.invoices.all.get_mut(WAGES[1]).unwrap().created_at_ms = Some(world.wall_ms() + 9000);
+        world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+        world.wait(1)?;
+        world.serve(0)?;
+        world.invoice("rent", 450);
+        assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+        last_wage(&mut world, 0)
+    };
+    assert_needs("wallet-begins-a-batch-early", Promise::W2, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_batch_with_mixed_dates_does_not_half_fail_before_the_partner_gets_it_with_new_money() {
+    let story = |seed| {
+        let mut world = robbed(seed, 20_000)?;
+        world.serve(0)?;
+        world.wallets[0].engine = None;
+        world.fund_now(world.address(MAIN), 5000)?;
+        world.request_whole(1, WAGES.map(|id| world.order_for(1, id, MAIN)).into())?;
+        world.wait(30)?;
+        let is_paid = WAGES.map(|id| world.invoices.all[id].paid.is_some());
+        require!(W2, is_paid[0] == is_paid[1], "it is half paid");
+        world.look(1, WAGES[0])
+    };
+    assert_needs("wallet-begins-a-batch-early", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_rest_takes_no_money_that_is_kept_for_another_batch() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice(WAGES[0], 900);
+        world.invoices.all.get_mut(WAGES[0]).unwrap().created_at_ms = Some(world.wall_ms() + 4000);
+        world.request_whole(0, vec![world.order_for(0, WAGES[0], MAIN)])?;
+        world.wait(1)?;
+        world.invoice("bonus", 800);
+        world.hand_over(0, vec![world.order_for(0, "bonus", MAIN)], Some(Rest::Open))?;
+        world.wait(10)?;
+        require!(W2, is_saved(&world.look(0, WAGES[0])?), "its money was not kept");
+        world.look(0, "bonus")
+    };
+    assert_needs("wallet-takes-any-rest", Promise::W2, story, has_ended(Unpaid::TooLittle));
 }
 
 #[test]
@@ -118,10 +171,9 @@ fn the_rest_of_a_batch_that_a_dead_wallet_has_begun_fails_and_is_not_refused() {
         let mut world = World::scripted(seed, true)?;
         (0..2).try_for_each(|wallet| world.serve(wallet))?;
         WAGES.into_iter().for_each(|id| _ = world.invoice(id, 500));
-        world.invoices.all.get_mut(WAGES[1]).unwrap().created_at_ms = Some(world.wall_ms() + 3000);
         let batch = Vec::from(WAGES.map(|id| world.order_for(0, id, MAIN)));
-        world.request_whole(0, batch.clone())?;
-        world.wait(1)?;
+        // The book does not show whether an id came in a batch.
+        assert!(is_saved(&world.pay(0, WAGES[0], MAIN)?));
         world.wallets[0].engine = None;
         world.invoice("rent", 450);
         assert!(is_saved(&world.pay(1, "rent", MAIN)?));

@@ -1,0 +1,37 @@
+//! An order whose token is taken out at one wallet of a pair.
+
+use super::*;
+
+const OLD: Caller = [1; 32];
+const NEW: Caller = [2; 32];
+
+/// `at_partner` is the token with which the partner has the order.
+fn ending(seed: u64, at_partner: Sender) -> Verdict<Reply> {
+    let (mut world, key) = (World::scripted(seed, true)?, IdHash::of("rent"));
+    world.serve(0)?;
+    world.engine(0).judge_callers_by(|token, _| token == NEW, true);
+    world.invoice("rent", 5);
+    world.invoices.all.get_mut("rent").unwrap().is_cancelled = at_partner.token == OLD;
+    let senders = vec![Sender::listed(OLD)];
+    let reply = world.send_twice(0, Request { senders, ..world.order_for(0, "rent", MAIN) })?;
+    require!(W2, is_pending(&reply), "it ends before the partner is asked");
+    assert_eq!(world.engine(0).held_orders(), [key].into());
+    world.engine(0).add_senders(key, &[at_partner]);
+    world.engine(0).cancel_if_held(key);
+    world.wait(3)?;
+    world.look(0, "rent")
+}
+
+#[test]
+fn it_is_paid_if_the_partner_has_had_it_with_a_new_token() {
+    for judged_by in [Some(NEW), None] {
+        let story = |seed| ending(seed, Sender { token: NEW, judged_by });
+        assert_needs("wallet-cancels-without-its-partner", Promise::W2, story, is_saved);
+    }
+}
+
+#[test]
+fn it_is_cancelled_although_the_partner_still_lists_that_token() {
+    let story = |seed| ending(seed, Sender { token: OLD, judged_by: None });
+    assert_needs("wallet-pays-a-held-order", Promise::W2, story, has_ended(Unpaid::Cancelled));
+}

@@ -1,0 +1,44 @@
+//! Telling the partner with which tokens its pending orders are pending here.
+
+use std::collections::BTreeMap;
+
+use axum::routing::post;
+use axum::{Json, extract::State};
+use headwater_book::{IdHash, Unpaid};
+use headwater_format::Hash;
+use headwater_http::extract::Body;
+use headwater_http::problem::Result;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Routes, Shared, bad};
+use crate::callers::{self, MAX_ASKED};
+use crate::core::Wallet;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Asked {
+    /// Each id with its [`callers::digest`].
+    orders: BTreeMap<String, Hash>,
+}
+
+pub fn routes() -> Routes {
+    Routes::new().route(callers::PATH, post(tokens))
+}
+
+async fn tokens(State(service): Shared, body: Body) -> Result<Json<Value>> {
+    let Asked { orders } = body.json()?;
+    if orders.len() > MAX_ASKED {
+        return Err(bad(format!("`orders` has at most {MAX_ASKED} ids")));
+    }
+    let access = service.access.clone();
+    let look = move |wallet: &mut Wallet| {
+        let tokens = orders.into_iter().filter_map(|(id, digest)| {
+            let task = wallet.open_task(IdHash::of(&id))?;
+            let is_it = callers::digest(&task) == digest && task.verdict != Some(Unpaid::Cancelled);
+            is_it.then(|| (id, callers::vouched_for(&access, &task)))
+        });
+        BTreeMap::from_iter(tokens)
+    };
+    Ok(Json(json!({ "tokens": service.inspect(look).await? })))
+}
