@@ -116,15 +116,20 @@ test("a lost ledger is no firm's fault, and a close is followed to its end", asy
 });
 
 test("a node that restarts while the ledger is down blames no firm", async (context) => {
-  const { ledger, me, overview, restart } = await startHead(context, 3);
-  const [page, all] = [await open(context, me.status_page), await overview()];
+  const { ledger, me, headwater, overview, restart, until } = await startHead(context, 3);
+  const page = await open(context, me.status_page);
   await whilePaused(ledger, async () => {
     await restart();
+    // Until its links are up, it rightly names the peers that owe one.
+    const owed = async () => JSON.parse(await headwater("status", "--json")).owed;
+    await until(async () => (await owed()).every(({ what }) => what !== "greeting"));
+    await page.reload();
+    const all = await overview();
     await sees(page, "#ledger", "No answer");
     await sees(page, "#headline", /: the main ledger is lost$/);
-    // Until its links are up, it rightly names the peers that owe one.
-    await sees(page, "#verdict", /^(?![^]*(\bowe|awaited|not yet open))[^]*ledger is lost/);
-    await sees(all, "tr[data-tone=bad]:has(td:nth-child(3):empty)", "the main ledger is lost");
+    assert.doesNotMatch(await textOf(page, "#verdict"), /\bowe|awaited|not yet open/);
+    await sees(all, "tr[data-tone=bad]", "the main ledger is lost");
+    assert.equal(await textOf(all, "td:nth-child(3)"), "");
   });
   await sees(page, "#headline", /^Saving$/);
 });

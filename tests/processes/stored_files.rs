@@ -1,7 +1,9 @@
-//! Each kind of file that a program keeps is made unreadable, short, and older than its neighbours.
-//! The program must then answer rightly or give an error, and must lose nothing that was sound.
+//! Each kind of file that a program keeps is made unreadable once or for good, short, and older than
+//! its neighbours. The program must then answer rightly or give an error,
+//! and must lose nothing that was sound.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -20,9 +22,51 @@ use crate::wallet::firm::{FUNDS, Firm};
 
 /// A program that still gives only errors by then has passed, so this only bounds the test's time.
 const LONG_ENOUGH: Duration = Duration::from_secs(3);
+/// Counted from 0 for each file, and tried for as long as the program reads it that often.
+const FIRST_BAD_READS: [u32; 4] = [0, 1, 3, 8];
+
+/// Fails some reads of one file, and leaves a file to say that it has.
+const SHIM: &str = r#"
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static _Atomic long reads;
+static int fails(int fd) {
+    struct stat open, bad;
+    if (fstat(fd, &open) || stat(getenv("BAD_FILE"), &bad)) return 0;
+    if (open.st_dev != bad.st_dev || open.st_ino != bad.st_ino) return 0;
+    long past = reads++ - atol(getenv("AFTER"));
+    if (past < 0 || past >= atol(getenv("TIMES"))) return 0;
+    close(creat(getenv("MET"), 0600));
+    errno = EIO;
+    return 1;
+}
+ssize_t read(int fd, void *to, size_t size) {
+    return fails(fd) ? -1 : syscall(SYS_read, fd, to, size);
+}
+ssize_t pread64(int fd, void *to, size_t size, long at) {
+    return fails(fd) ? -1 : syscall(SYS_pread64, fd, to, size, at);
+}
+"#;
+
+/// How a program is run.
+#[derive(Default)]
+struct Run {
+    /// Otherwise it must give an answer in the end.
+    may_fail: bool,
+    variables: Vec<(&'static str, OsString)>,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
+    /// So many reads fail, after so many that work.
+    Reads {
+        after: u32,
+        times: u32,
+    },
     Unreadable,
     Short,
     Older,
@@ -62,22 +106,42 @@ impl Folder {
         BTreeMap::from_iter(kinds).into_values().collect()
     }
 
-    /// `ask` runs the program, and ends it again. Given `true`, it waits for an answer.
-    async fn spoil_each(&self, least_kinds: usize, ask: impl AsyncFn(bool) -> Result<Value>) {
-        let [sound, older] = ["sound", "older"].map(|it| self.copies.path().join(it));
+    /// `ask` runs the program, and ends it again.
+    async fn spoil_each(&self, least_kinds: usize, ask: impl AsyncFn(Run) -> Result<Value>) {
+        let [sound, older, met, shim] =
+            ["sound", "older", "met", "shim.so"].map(|it| self.copies.path().join(it));
+        fs::write(shim.with_extension("c"), SHIM).unwrap();
+        let options = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
+        assert!(
+            Command::new("cc").current_dir(&self.copies).args(options).status().unwrap().success()
+        );
         copy(&self.live, &sound);
-        let (kinds, mut wrong) = (self.kinds(), Vec::new());
+        let (kinds, mut wrong, mut failed_reads) = (self.kinds(), Vec::new(), 0);
         assert!(kinds.len() >= least_kinds, "{kinds:?}");
-        let right = ask(true).await.unwrap();
+        let right = ask(Run::default()).await.unwrap();
         for name in &kinds {
             let (file, bytes) = (self.live.join(name), fs::read(sound.join(name)).unwrap());
             let earlier = fs::read(older.join(name)).ok().filter(|it| *it != bytes);
-            let faults = [Fault::Unreadable, Fault::Short].into_iter();
+            let reads = FIRST_BAD_READS
+                .into_iter()
+                .flat_map(|after| [1, u32::MAX].map(|times| Fault::Reads { after, times }));
+            let (faults, mut reads_more) = (reads.chain([Fault::Unreadable, Fault::Short]), true);
             for fault in faults.chain(earlier.as_ref().map(|_| Fault::Older)) {
+                if matches!(fault, Fault::Reads { .. }) && !reads_more {
+                    continue;
+                }
                 eprintln!("{} is {fault:?}", name.display());
                 fs::remove_dir_all(&self.live).unwrap();
                 copy(&sound, &self.live);
+                let mut variables = Vec::new();
                 match fault {
+                    Fault::Reads { after, times } => {
+                        let paths = [("LD_PRELOAD", &shim), ("BAD_FILE", &file), ("MET", &met)];
+                        variables.extend(paths.map(|(name, path)| (name, path.into())));
+                        let counts = [("AFTER", after), ("TIMES", times)];
+                        variables.extend(counts.map(|(name, it)| (name, it.to_string().into())));
+                        Ok(())
+                    }
                     // Not even root can open a link to itself.
                     Fault::Unreadable => fs::remove_file(&file)
                         .and_then(|()| std::os::unix::fs::symlink(&file, &file)),
@@ -88,33 +152,40 @@ impl Folder {
                     Fault::Older => fs::write(&file, earlier.as_ref().unwrap()),
                 }
                 .unwrap();
-                let mut answers =
-                    Vec::from_iter(ask(false).await.inspect_err(|it| eprintln!("  {it:#}")));
-                if fault == Fault::Unreadable {
+                let mut answers = Vec::from_iter(
+                    ask(Run { may_fail: true, variables })
+                        .await
+                        .inspect_err(|it| eprintln!("  {it:#}")),
+                );
+                reads_more = fs::remove_file(&met).is_ok();
+                failed_reads += usize::from(reads_more);
+                if reads_more || fault == Fault::Unreadable {
                     // The error passes. If the program has replaced the file, it must do without it.
                     if file.is_symlink() {
                         fs::remove_file(&file).unwrap();
                         copy(&sound.join(name), &file);
                     }
-                    answers.push(ask(true).await.unwrap());
+                    answers.push(ask(Run::default()).await.unwrap());
                 }
                 let others = answers.iter().filter(|it| **it != right);
                 wrong.extend(others.map(|it| format!("{} is {fault:?}: {it}", name.display())));
             }
         }
         assert!(wrong.is_empty(), "the right answer is {right}\n{}", wrong.join("\n"));
+        assert!(failed_reads >= least_kinds, "the shim failed only {failed_reads} reads");
     }
 }
 
 /// Starts it, takes its first answer, and kills it.
 async fn first_answer<F: Future<Output = Result<Value>>>(
     process: &Process,
-    waits: bool,
+    Run { may_fail, variables }: Run,
     question: impl Fn() -> F,
 ) -> Result<Value> {
+    let process = &process.with_variables(&variables);
     fs::write(process.log(), "")?;
     process.start()?;
-    let patience = if waits { Duration::MAX } else { LONG_ENOUGH };
+    let patience = if may_fail { LONG_ENOUGH } else { Duration::MAX };
     let answer = tokio::time::timeout(patience, wait_for(Some(process), question)).await;
     process.kill();
     let log = fs::read_to_string(process.log())?;
@@ -144,7 +215,7 @@ async fn a_nodes_files() {
         let (first, last) = (client.lookup(ids[0]).await?, client.lookup(ids[1]).await?);
         Ok(json!(format!("{balance} {first:?} {last:?}")))
     };
-    folder.spoil_each(4, async |waits| first_answer(node, waits, question).await).await;
+    folder.spoil_each(4, async |run| first_answer(node, run, question).await).await;
 }
 
 #[tokio::test]
@@ -164,7 +235,7 @@ async fn a_watchtowers_files() {
     };
     wait_for(Some(tower), question).await.unwrap();
     tower.stop().await.unwrap();
-    folder.spoil_each(2, async |waits| first_answer(tower, waits, question).await).await;
+    folder.spoil_each(2, async |run| first_answer(tower, run, question).await).await;
 }
 
 #[tokio::test]
@@ -207,7 +278,7 @@ async fn the_ledgers_files() {
         }
         Ok(json!([head.map(|it| it.certificate.header.hash()), entries, included]))
     };
-    folder.spoil_each(4, async |waits| first_answer(ledger, waits, question).await).await;
+    folder.spoil_each(4, async |run| first_answer(ledger, run, question).await).await;
 }
 
 #[tokio::test]
@@ -238,7 +309,7 @@ async fn a_wallets_files() {
         }
         Ok(json!([answers, firm.net.balance(member(1)).await?]))
     };
-    let ask = async |waits| first_answer(&firm.process, waits, question).await;
+    let ask = async |run| first_answer(&firm.process, run, question).await;
     folder.unwrap().spoil_each(4, ask).await;
 }
 
@@ -246,15 +317,20 @@ async fn a_wallets_files() {
 async fn the_commands_files() {
     let net = Net::funded(spec(2)).await;
     let (home, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
-    let pay = |id| {
-        let options = format!("--key funds.key --journal journal --url {url} --token-file token");
-        let paid =
-            try_run(&home, &format!("pay {} 5 --id {id} {options}", net.head_address(member(1))));
-        paid.map(|mut it| it["id"].take()).map_err(|error| anyhow!(error))
+    let pay = |id, run: &Run| -> Result<Value> {
+        let payment = format!("--json pay {} 5 --id {id} --url {url}", net.head_address(member(1)));
+        let files = "--key funds.key --journal journal --token-file token --manifest manifest.json";
+        let mut command = Command::new(BINARY);
+        command.env_clear().envs(run.variables.clone()).current_dir(&home);
+        let output = command.args(payment.split(' ').chain(files.split(' '))).output()?;
+        ensure!(output.status.success(), String::from_utf8(output.stderr)?);
+        Ok(serde_json::from_slice::<Value>(&output.stdout)?["id"].take())
     };
-    pay("first").unwrap();
+    pay("first", &Run::default()).unwrap();
     let folder = Folder::with_older_copy(home.join("journal"));
-    pay("second").unwrap();
-    let ask = async |_| Ok(json!([pay("first")?, pay("second")?, net.balance(member(1)).await?]));
+    pay("second", &Run::default()).unwrap();
+    let ask = async |run| {
+        Ok(json!([pay("first", &run)?, pay("second", &run)?, net.balance(member(1)).await?]))
+    };
     folder.spoil_each(2, ask).await;
 }

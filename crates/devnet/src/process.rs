@@ -36,6 +36,7 @@ pub(crate) fn raise_open_file_limit() {
 pub struct Process {
     binary: PathBuf,
     arguments: Vec<OsString>,
+    variables: Vec<(&'static str, OsString)>,
     log: PathBuf,
     /// Added to this process's own.
     niceness: i32,
@@ -45,7 +46,21 @@ pub struct Process {
 impl Process {
     /// Not yet started. Its output is appended to `log`.
     pub fn new(binary: &Path, arguments: Vec<OsString>, log: PathBuf) -> Self {
-        Self { binary: binary.to_owned(), arguments, log, niceness: 0, child: Mutex::new(None) }
+        Self {
+            binary: binary.to_owned(),
+            arguments,
+            variables: Vec::new(),
+            log,
+            niceness: 0,
+            child: Mutex::new(None),
+        }
+    }
+
+    /// A second process like this one, with these variables too. Not yet started.
+    pub fn with_variables(&self, variables: &[(&'static str, OsString)]) -> Self {
+        let mut like = Self::new(&self.binary, self.arguments.clone(), self.log.clone());
+        like.variables = variables.to_vec();
+        like
     }
 
     /// Makes it give way when the cores are all busy.
@@ -60,6 +75,7 @@ impl Process {
         let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
         let mut command = Command::new(&self.binary);
         command.args(&self.arguments).env(PARENT_VARIABLE, std::process::id().to_string());
+        command.envs(self.variables.clone());
         // Its own group, so that Ctrl-C reaches only the parent, which then stops it.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child =
