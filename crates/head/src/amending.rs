@@ -534,6 +534,16 @@ impl Amending {
         let is_spared =
             mutant("leavers-vouch") && self.approval.as_ref().is_some_and(|it| self.leaves_by(it));
         let is_exposed = header.is_some_and(|it| self.is_exposed(it, seat)) && !is_spared;
+        // The rounds of `Agreed` let a member that only replaces its key end the transfers that it has.
+        let is_draining = |header: &Header| {
+            matches!(header.changing(), Some(Changing::Agreed { .. }))
+                && self.is_member_under(header)
+                && self.coming().is_some_and(|it| self.place_under(it).is_some())
+        };
+        if let Some(header) = header.filter(|it| !is_exposed || is_draining(it)) {
+            out.exposure.vouched = header.number;
+        }
+        out.exposure.is_exposed = is_exposed;
         if std::mem::replace(&mut self.was_exposed, is_exposed) != is_exposed {
             out.push(Effect::Exposed(is_exposed));
         }

@@ -30,6 +30,7 @@ pub(crate) struct Evidence<'a> {
     pub is_upgraded: bool,
     /// The others could still sign without this member, so it can vouch for no snapshot.
     pub is_exposed: bool,
+    pub has_left: bool,
     /// The state is the one on which the head finally settled.
     is_state_final: bool,
 }
@@ -55,6 +56,7 @@ impl<'a> Evidence<'a> {
                 .is_some_and(|it| it.header.version_number() > 2)
                 || mutant("take-new-bytes-at-once"),
             is_exposed: amending.was_exposed,
+            has_left: life.has_left(),
             is_state_final: executor.is_idle()
                 && last.is_some_and(|last| executor.header() == Some(&last.header)),
         }

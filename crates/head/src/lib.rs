@@ -20,6 +20,7 @@ mod jobs;
 
 mod interface;
 
+mod exposure;
 mod outbox;
 mod rules;
 
@@ -58,6 +59,7 @@ pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};
 pub use interface::*;
 pub use jobs::load::load_state;
+pub use jobs::verdicts::last_before_agreement;
 pub use jobs::{Done, Job, JobKind};
 pub use ledger::Tip;
 pub use logged_facts::note_undecodable;

@@ -87,6 +87,8 @@ impl Member {
             voter.beat(&mut self.keeper);
         }
         self.certify();
+        // The shell must hear of it before the snapshot, which other threads show at once.
+        self.keeper.watch_exposure();
         match &mut self.role {
             Role::Voter(voter) => {
                 voter.save(&mut self.keeper);

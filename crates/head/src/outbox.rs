@@ -7,6 +7,7 @@ use headwater_step::LogPosition;
 use headwater_store::Record;
 
 use crate::config::Now;
+use crate::exposure::Exposure;
 use crate::interface::Effect;
 use crate::jobs::{Done, Job, Task};
 use crate::notice::Notice;
@@ -35,6 +36,7 @@ pub(crate) struct Outbox {
     role_era: u64,
     seat_era: u64,
     pub rules: Rules,
+    pub exposure: Exposure,
 }
 
 impl Outbox {
@@ -54,6 +56,7 @@ impl Outbox {
             role_era: 0,
             seat_era: 0,
             rules: Rules::default(),
+            exposure: Exposure::default(),
         }
     }
 
@@ -194,7 +197,8 @@ impl Outbox {
         if self.cannot_write() { self.unwritten.clone() } else { Unwritten::default() }
     }
 
-    pub fn push(&mut self, effect: Effect) {
+    pub fn push(&mut self, mut effect: Effect) {
+        self.exposure.mask(&mut effect);
         self.rules.check(&effect);
         self.effects.push(effect);
     }

@@ -345,7 +345,12 @@ impl Reads {
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
         let (bytes, skipped) = from.promised.find(&id).unzip();
         let (bytes, skipped) = (bytes.or(read.bytes.clone()), skipped.flatten());
-        let lookup = Lookup::Transfer { id, bytes, skipped, at: from.evidence.horizon, holds };
+        let Evidence { horizon: at, is_exposed, has_left, .. } = from.evidence;
+        if is_exposed && !has_left && !mutant("read-while-exposed") {
+            return out.reply(read.ticket, Reply::Failed(Failure::Exposed));
+        }
+        let is_leavers = is_exposed && has_left && !mutant("look-past-the-agreement");
+        let lookup = Lookup::Transfer { id, bytes, skipped, at, holds, is_leavers };
         self.ask_history(read, lookup, out);
     }
 
@@ -397,7 +402,8 @@ impl Reads {
                 Answer::Refused(Refusal::NotHereYet)
             }
             Answer::Refused(Refusal::NotHereYet) if awaits_store => answer,
-            _ if read.has_passed_barrier => answer,
+            // An exposed member's reply fails as it leaves, so the barrier would add nothing.
+            _ if read.has_passed_barrier || from.evidence.is_exposed => answer,
             _ => return queue_up(&mut self.waiting, read, out),
         };
         let reply = match read.request {

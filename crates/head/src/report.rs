@@ -312,6 +312,8 @@ impl Report<'_> {
             Phase::Settled => Condition::Settled,
             // With no disk to catch up on, it gets no nearer to the final snapshot than this.
             _ if self.out.cannot_write() && self.has_given_up() => Condition::Settled,
+            // `Settled` would draw clients to a node that can never have the final snapshot.
+            _ if self.has_settled_without_it() => Condition::Halted,
             Phase::Closing { .. } => Condition::Closing,
             _ if has_ended => Condition::Closing,
             _ if self.life.halted().is_some() => Condition::Halted,

@@ -267,4 +267,10 @@ pub enum Failure {
          `headwater status` once there is a leader, or give it again"
     )]
     InDoubt,
+    /// Ask another member.
+    #[error(
+        "this member is joining, leaving or replacing its key, or has left. Others could sign \
+         without it, so it vouches for no snapshot since they agreed on that: ask another member"
+    )]
+    Exposed,
 }

@@ -133,7 +133,7 @@ impl App {
         match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, self))? {
             None => Err(Problem::stopping()),
             Some(Reply::Failed(failure)) => Err(failed(failure, self)),
-            Some(reply) => pick(self.shown(reply)?).ok_or_else(|| {
+            Some(reply) => pick(self.shown(reply)).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
         }
@@ -242,7 +242,9 @@ fn failed(failure: Failure, app: &App) -> Problem {
             Problem::new(ErrorCode::ConfirmationNeeded, text)
         }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
-        Failure::Behind | Failure::InDoubt => Problem::new(ErrorCode::NotReady, text),
+        Failure::Behind | Failure::InDoubt | Failure::Exposed => {
+            Problem::new(ErrorCode::NotReady, text)
+        }
         Failure::Group(_)
         | Failure::Amendment(_)
         | Failure::SnapshotTooOld { .. }

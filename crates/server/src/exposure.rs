@@ -10,9 +10,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use headwater_api::{ErrorCode, Membership};
-use headwater_format::{Answer, Changing};
-use headwater_head::Reply;
-use headwater_store::{Database, HistoryError};
+use headwater_head::{Failure, Reply, last_before_agreement};
 
 use crate::app::App;
 use crate::problem::{Problem, Result};
@@ -23,24 +21,20 @@ impl App {
     }
 
     pub fn require_unexposed(&self) -> Result<()> {
-        let message = "this member is joining, leaving or replacing its key, or has left. Others \
-                       could sign without it, so it vouches for no snapshot since they agreed on \
-                       that: ask another member";
-        if self.is_exposed() { Err(Problem::new(ErrorCode::NotReady, message)) } else { Ok(()) }
+        match self.is_exposed() {
+            true => Err(Problem::new(ErrorCode::NotReady, Failure::Exposed.to_string())),
+            false => Ok(()),
+        }
     }
 
-    /// Fails if the reply tells of more than [`App::saved`] allows.
-    pub fn shown(&self, mut reply: Reply) -> Result<Reply> {
-        match &mut reply {
-            _ if !self.is_exposed() => {}
-            Reply::Lookup(Answer::Saved { snapshot }) if *snapshot <= self.saved() => {}
-            Reply::Lookup(_) | Reply::Receipt(Err(_)) | Reply::Read { .. } => {
-                self.require_unexposed()?
-            }
-            Reply::Horizon(horizon) => horizon.snapshot = self.saved(),
-            _ => {}
+    /// A horizon reaches no further than [`App::saved`].
+    pub fn shown(&self, mut reply: Reply) -> Reply {
+        if let Reply::Horizon(horizon) = &mut reply
+            && self.is_exposed()
+        {
+            horizon.snapshot = self.saved();
         }
-        Ok(reply)
+        reply
     }
 }
 
@@ -70,23 +64,4 @@ pub async fn refuse_unless_left(
         app.shown_while_exposed.store(last, Relaxed);
     }
     Ok(next.run(request).await)
-}
-
-/// Searches back from `saved` in growing steps, as older history may be gone.
-fn last_before_agreement(db: &Database, saved: u64) -> std::result::Result<u64, HistoryError> {
-    let edition = db.saved_header(saved)?.edition();
-    let is_before = |number| {
-        let is_agreed = |it| !matches!(it, None | Some(Changing::Retiring));
-        let header = db.saved_header(number);
-        header.map(|it| it.edition() < edition || !is_agreed(it.changing()))
-    };
-    let (mut before, mut after, mut step) = (saved, saved + 1, 1);
-    while before > 0 && !is_before(before)? {
-        (before, after, step) = (before.saturating_sub(step), before, 2 * step);
-    }
-    while before + 1 < after {
-        let middle = before.midpoint(after);
-        *(if is_before(middle)? { &mut before } else { &mut after }) = middle;
-    }
-    Ok(before)
 }

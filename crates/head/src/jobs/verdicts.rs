@@ -4,9 +4,9 @@ use std::io;
 
 use bytes::Bytes;
 use headwater_format::{
-    AccountProof, Answer, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
+    AccountProof, Answer, Changing, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
 };
-use headwater_store::{Caller, Database, Horizon, LoggedAt};
+use headwater_store::{Caller, Database, HistoryError, Horizon, LoggedAt};
 
 use crate::request::{Reply, Ticket};
 
@@ -101,6 +101,8 @@ pub(crate) enum Lookup {
         at: Horizon,
         /// Given if a receipt is wanted.
         holds: Option<Vec<Hold>>,
+        /// It finds only what was saved before all agreed on this member's departure.
+        is_leavers: bool,
     },
     /// Shows that `snapshot`, under whose header the proof is, has been saved.
     Account { proof: Box<AccountProof>, snapshot: u64, at: Horizon, holds: Vec<Hold> },
@@ -112,7 +114,18 @@ pub(crate) type LookupResult = Result<Reply, Answer>;
 impl Lookup {
     pub(super) fn run(self, db: &Database) -> io::Result<LookupResult> {
         match self {
-            Self::Transfer { id, bytes, skipped, at, holds } => {
+            Self::Transfer { id, bytes, skipped, at, holds, is_leavers } => {
+                if is_leavers {
+                    let saved = match last_before_agreement(db, at.saved) {
+                        Ok(saved) => saved,
+                        Err(HistoryError::Io(error)) => return Err(error),
+                        Err(_) => return Ok(Err(Answer::Refused(Refusal::NotHereYet))),
+                    };
+                    let verdict = db.verdict(id, None, None, Horizon { saved, ..at })?;
+                    if !matches!(verdict, Answer::Saved { .. }) {
+                        return Ok(Err(verdict));
+                    }
+                }
                 if let Some(holds) = holds
                     && let Some(receipt) = db.receipt(id, at, holds)?
                 {
@@ -126,4 +139,23 @@ impl Lookup {
             }
         }
     }
+}
+
+/// For a firm that has left. Searches back from `saved` in growing steps, as older history may be gone.
+pub fn last_before_agreement(db: &Database, saved: u64) -> Result<u64, HistoryError> {
+    let edition = db.saved_header(saved)?.edition();
+    let is_before = |number| {
+        let is_agreed = |it| !matches!(it, None | Some(Changing::Retiring));
+        let header = db.saved_header(number);
+        header.map(|it| it.edition() < edition || !is_agreed(it.changing()))
+    };
+    let (mut before, mut after, mut step) = (saved, saved + 1, 1);
+    while before > 0 && !is_before(before)? {
+        (before, after, step) = (before.saturating_sub(step), before, 2 * step);
+    }
+    while before + 1 < after {
+        let middle = before.midpoint(after);
+        *(if is_before(middle)? { &mut before } else { &mut after }) = middle;
+    }
+    Ok(before)
 }

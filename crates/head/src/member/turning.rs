@@ -43,13 +43,9 @@ impl Member {
 
     fn follow_manifest(&mut self) {
         let keeper = &mut self.keeper;
+        keeper.watch_exposure();
         let edition = keeper.votes.certificates().best().map_or(0, |it| it.header.edition_after());
         let best = keeper.votes.certificates().best().filter(|_| !keeper.life.is_settled());
-        keeper.amending.watch_exposure(
-            best.map(|it| &it.header),
-            &keeper.identity.manifest,
-            &mut keeper.out,
-        );
         if !std::mem::take(&mut keeper.amending.has_news) && edition == keeper.edition {
             return;
         }
@@ -159,6 +155,12 @@ impl Member {
 }
 
 impl Keeper {
+    pub(super) fn watch_exposure(&mut self) {
+        let best = self.votes.certificates().best().filter(|_| !self.life.is_settled());
+        let header = best.map(|it| &it.header);
+        self.amending.watch_exposure(header, &self.identity.manifest, &mut self.out);
+    }
+
     /// Whether the peers that it has heard were still the members then. If the ledger had the
     /// manifest at this process's start, it may be running the turn a second time, from a backup, and
     /// the later members may have saved anything.

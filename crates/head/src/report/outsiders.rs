@@ -22,6 +22,11 @@ impl Report<'_> {
         }
     }
 
+    pub(super) fn has_settled_without_it(&self) -> bool {
+        let last = self.ledger.final_certificate().filter(|_| self.life.has_left());
+        last.is_some_and(|it| !self.amending.is_member_under(&it.header) || self.has_given_up())
+    }
+
     /// The last one that gives a leaver a total of its own.
     pub(super) fn header_at_leaving(&self) -> Option<&Header> {
         let known = self.identity.known.get();

@@ -89,10 +89,6 @@ async fn receipt(
     Extension(grant): Extension<Arc<Grant>>,
     Path(id): Path<TransferId>,
 ) -> Result<Json<Box<Receipt>>> {
-    if app.is_exposed() {
-        // It fails for a snapshot that this member does not vouch for.
-        app.lookup(id).await?;
-    }
     let found = app.ask(Request::Receipt { id }, |reply| match reply {
         Reply::Receipt(found) => Some(found),
         _ => None,

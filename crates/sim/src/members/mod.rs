@@ -11,8 +11,8 @@ mod world;
 
 use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
 use headwater_format::{
-    Amounts, Asset, Changing, Deposit, DepositId, Entry, EntryId, Header, Operation, SecretKey,
-    Terms,
+    Amounts, Answer, Asset, Changing, Deposit, DepositId, Entry, EntryId, Header, Operation,
+    SecretKey, Terms,
 };
 use headwater_guard::fuel_plan;
 use headwater_head::{Approval, Event, Halt, Notice, Reply, Request};
@@ -337,6 +337,8 @@ impl Story {
                 "checkpoint fetched",
             );
         }
+        // That is what becomes of a `saved` that it must not give.
+        let has_taken = world.answers.iter().any(|it| (it.0, it.2) == (JOINER, Answer::Unknown));
         self.clients.run(world)?;
         let may_vouch = self.step() == RETIRED || self.is_settled();
         let has_vouched = self.clients.answered_for.contains_key(&JOINER);
@@ -345,6 +347,7 @@ impl Story {
             may_vouch || !has_vouched,
             "the joiner said `saved` while others could undo it"
         );
+        require!(P4, may_vouch || !has_taken, "the joiner did not refuse a transfer");
         Ok(())
     }
 

@@ -245,7 +245,6 @@ fn a_leaver_that_loses_its_disk_before_the_announcement_still_takes_no_transfer(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a leaver's node stays closing")]
 fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
     let mut story = leaving().unwrap();
     story.reach_step(RETIRED).unwrap();
@@ -254,11 +253,9 @@ fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
     story.settle().unwrap();
     story.run_blocks(60).unwrap();
     assert_eq!(story.status(STAYER).unwrap().condition, Condition::Settled);
-    assert_ne!(
-        story.status(LEAVER).unwrap().condition,
-        Condition::Closing,
-        "known issue: a leaver's node stays closing"
-    );
+    let status = story.status(LEAVER).unwrap();
+    assert_eq!(status.condition, Condition::Halted);
+    assert!(status.is_released() && status.has_paid());
 }
 
 /// Whether the leaver says `saved` for a payment from after the agreement, which a client keeps
@@ -288,9 +285,49 @@ fn vouches_while_it_starts(start: fn(&mut Story, FakeDisk)) -> Verdict<bool> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restored leaver vouches")]
 fn a_leaver_that_is_put_back_from_a_backup_vouches_for_no_later_payment() {
-    assert!(!vouches_while_it_starts(|story, _| story.restart(LEAVER)).unwrap());
-    let vouches = vouches_while_it_starts(|story, backup| story.restore(LEAVER, backup)).unwrap();
-    assert!(!vouches, "known issue: a restored leaver vouches");
+    needs("answer-while-exposed", || {
+        assert!(!vouches_while_it_starts(|story, _| story.restart(LEAVER))?);
+        assert!(!vouches_while_it_starts(|story, backup| story.restore(LEAVER, backup))?);
+        Ok(())
+    });
+}
+
+/// A group's node passes these replies on, also if it has yet to hear of the agreement.
+fn reads_end_at_the_agreement() -> Verdict {
+    let mut story = leaving()?;
+    let mut paid_at = |step| {
+        if step > 0 {
+            story.reach_step(step)?;
+        }
+        let snapshot = story.pay()?;
+        Verdict::Ok(*story.clients.saved_in.iter().find(|it| *it.1 == snapshot).unwrap().0)
+    };
+    let (before, after) = (paid_at(0)?, paid_at(2)?);
+    let address = address(&story.world.firms[STAYER].keys.funds);
+    let refusal = Reply::Failed(Failure::Exposed);
+    for read in [
+        Request::Barrier,
+        Request::Balance { address, asset: Asset::COIN },
+        Request::Account { address },
+    ] {
+        assert_eq!(story.ask(LEAVER, read)?, refusal);
+    }
+    for step in [2, RETIRED] {
+        story.reach_step(step)?;
+        for id in [after, Default::default()] {
+            assert_eq!(story.ask(LEAVER, Request::Lookup { id })?, refusal);
+            assert_eq!(story.ask(LEAVER, Request::Receipt { id })?, refusal);
+        }
+    }
+    let saved = Answer::Saved { snapshot: story.clients.saved_in[&before] };
+    assert_eq!(story.ask(LEAVER, Request::Lookup { id: before })?, Reply::Lookup(saved));
+    assert!(matches!(story.ask(LEAVER, Request::Receipt { id: before })?, Reply::Receipt(Ok(_))));
+    Ok(())
+}
+
+#[test]
+fn the_node_that_answers_a_leavers_read_tells_of_nothing_after_the_agreement() {
+    needs("read-while-exposed", reads_end_at_the_agreement);
+    needs("look-past-the-agreement", reads_end_at_the_agreement);
 }
