@@ -10,4 +10,4 @@
 
 **Cost.** A joiner cannot replace those keys meanwhile. An approval of a join counts a round or two later.
 
-**Tests.** `a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money`, and the mutant `propose-beside-a-rekey`.
+**Tests.** `nobody_approves_a_joiner_whose_money_a_strange_key_could_spend`, and the mutant `propose-beside-a-rekey`.

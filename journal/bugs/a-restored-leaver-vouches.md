@@ -1,12 +1,18 @@
-# A leaver that is put back from a backup vouches for a later payment
+# A leaver that was put back from a backup vouched for a later payment
 
-Found by a model tester, on real processes, while testing a fix for [a wiped leaver](a-wiped-leaver-took-transfers.md). It is still open.
+**Found by** a model tester, on real processes, while testing a fix for [a wiped leaver](a-wiped-leaver-took-transfers.md).
 
-**How it shows.** The backup is from before the approval. While the node starts, a client resends a payment that was saved after the agreement. A lone node answered `saved` after 6 of 8 starts,
-and never after a plain restart or with an empty disk. All had signed that payment, but a leaver cannot enforce it. In a group, the restored node briefly gave the look-up, the receipt or the balance.
+**How it showed.** The backup is from before the approval. While the node started, a client resent a payment that was saved after the agreement. A lone node answered `saved` after 6 of 8 starts.
+All had signed that payment, but a leaver cannot enforce it. In a group, the restored node briefly gave the look-up, the receipt or the balance.
 
-**Cause**, from reading the code. Intake tests for exposure when it puts a question to history, and not when the answer comes. A group's node masks reads by its own exposure, which lags that of the leader that answers them.
+**Cause.** On its old state the payment's input was unspent, so the node took the resend into its lane. Three checks kept an exposed member from taking transfers, and none looked at those that it had.
+In a group, the server hid reads by its own node's exposure, which lags that of the leader that answers them. A poll also told the shell of a saved snapshot just before it told it of the exposure.
 
-**Not yet tried.** Test for exposure where an answer leaves, at the node that makes the answer.
+**A wrong guess.** We had blamed a question to history that was put before the exposure and answered after it. Such a question carries its old horizon, and is harmless.
 
-**Test.** `departures::a_leaver_that_is_put_back_from_a_backup_vouches_for_no_later_payment`, which is expected to fail. It shows the lone node. The group's case has no test.
+**Fix.** `exposure.rs` hides answers and replies as they leave the member that makes them. A final answer becomes `unknown`, as a refusal would say that the transfer had no effect. A firm that has left
+asks its history only up to the agreement. A member that only replaces its key may still end its own transfers in the rounds of `agreed`. The shell hears of an exposure first.
+
+**Cost.** A transfer that a leaver had `pending` despite its approval ends as `unknown` there. Mates have one more kind of failure to pass on.
+
+**Tests.** In `departures.rs`, with the mutants `answer-while-exposed`, `read-while-exposed` and `look-past-the-agreement`. The last two ask the member as a group's node does, with no server before it.

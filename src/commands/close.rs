@@ -30,6 +30,9 @@ pub struct Args {
     /// Close only on this snapshot or a later one. A node that has not heard every peer since it started needs it.
     #[arg(long, value_name = "NUMBER", conflicts_with_all = ["cooperative", "postpone"])]
     least_snapshot: Option<u64>,
+    /// Give the order although the fuel cannot pay for it. The member signs nothing more, and closes once the fuel key is paid.
+    #[arg(long, conflicts_with_all = ["cooperative", "postpone"])]
+    despite_low_fuel: bool,
     #[command(flatten)]
     node: NodeArgs,
 }
@@ -43,6 +46,10 @@ async fn close(args: Args, out: Output) -> Result<()> {
     let status = client.status().await?;
     status.history.possible_loss().inspect(|advice| out.progress(advice));
     let status = status.member;
+    let is_closing = args.postpone.is_none() && !args.cooperative;
+    if is_closing && !args.despite_low_fuel {
+        require_fuel(&status)?;
+    }
     if args.postpone.is_none() && !args.yes {
         confirm(&status, out)?;
     }
@@ -53,7 +60,6 @@ async fn close(args: Args, out: Output) -> Result<()> {
         (_, None) => client.close(status.head).await?,
     };
     let lack_of_fuel = status.exit_fuel_advice();
-    let is_closing = args.postpone.is_none() && !args.cooperative;
     ensure!(
         !is_closing || args.wait || status.ledger.is_some_and(|it| !it.is_lost && !it.offers_fail),
         "this member has stopped signing, but does not get through to the main ledger, so nothing \
@@ -77,6 +83,18 @@ async fn close(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
+/// An order that nobody can pay for would only stop the member.
+fn require_fuel(status: &Status) -> Result<()> {
+    let lacking = status.ledger.as_ref().map_or(0, |it| it.exit_fuel_lacking);
+    ensure!(
+        lacking == 0 || status.condition == Condition::Closing,
+        "nothing was done: the fuel key lacks {lacking} for closing and settling. Pay it first, use \
+         `headwater exit --fuel-key`, or give --despite-low-fuel to stop signing now and close once \
+         it is paid"
+    );
+    Ok(())
+}
+
 fn confirm(status: &Status, out: Output) -> Result<()> {
     let stakes = format!(
         "this ends head {} for all {} members, and cannot be undone; this member would get {}",
@@ -95,6 +113,13 @@ async fn await_settlement(client: &Client) -> Result<Status> {
     loop {
         match client.status().await {
             Ok(status) if status.member.condition == Condition::Settled => return Ok(status.member),
+            Ok(status)
+                if status.member.condition == Condition::Halted && status.member.has_paid() =>
+            {
+                bail!(
+                    "the head has settled after this firm left, so it is paid as an outside owner"
+                )
+            }
             Err(error) if !error.is_transient() => return Err(error.into()),
             _ => tokio::time::sleep(POLL_INTERVAL).await,
         }

@@ -325,7 +325,7 @@ async fn one_firm_leaves_and_another_joins() {
 }
 
 #[tokio::test]
-async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
+async fn nobody_approves_a_joiner_whose_money_a_strange_key_could_spend() {
     let (net, spare) = (Net::funded(spec(2)).await, Plan::new(spec(2)).unwrap());
     let [address, api] = [0, 1].map(|it| spare.member(member(it)).peer_address());
     let (folder, client) = (net.root().join("joiner"), net.client(member(0)).unwrap());
@@ -355,7 +355,6 @@ async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
     at(&net, 0, &approve).unwrap();
     assert_eq!(rekey(0, thief, 2, 30).await, Answer::Refused(headwater_format::Refusal::Amending));
 
-    // Only an operator who overrides the last check lets it in.
     net.member(member(0)).kill();
     let is_pending = || async {
         let answer = rekey(1, thief, 2, 2).await;
@@ -364,19 +363,31 @@ async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
     };
     wait_for(None, is_pending).await.unwrap();
     assert_refused(at(&net, 1, &leave), "join with another funds key");
-    at(&net, 1, &format!("{leave} --despite-pending")).unwrap();
+    assert_refused(
+        at(&net, 1, &format!("{leave} --despite-pending")),
+        "join with another funds key",
+    );
     net.member(member(0)).start().unwrap();
-    let has_decided = || async {
-        let amendment = joiner.status().await?.member.amendment;
-        let decided =
-            amendment.filter(|it| it.obstacle.is_some() || it.step == AmendmentStep::Retiring);
-        decided.ok_or_else(|| anyhow::anyhow!("it has yet to reach the turn"))
-    };
-    let amendment = wait_for(Some(&process), has_decided).await.unwrap();
-    assert!(amendment.obstacle.is_some_and(|it| it.contains("signs nothing")));
-    assert_eq!(client.exit_kit().await.unwrap().certificate.header.edition(), 0);
+    for (key, count) in [(thief, 2), (None, 3)] {
+        let is_saved = || async {
+            anyhow::ensure!(matches!(rekey(1, key, count, 30).await, Answer::Saved { .. }));
+            Ok(())
+        };
+        wait_for(None, is_saved).await.unwrap();
+    }
     let refusal = joiner.snapshot(0).await.unwrap_err().to_string();
     assert!(refusal.contains("vouches for no snapshot"), "{refusal}");
+
+    // The joiner vanishes before the agreement, so the head gets no further than the turn.
+    net.member(member(0)).kill();
+    at(&net, 1, &leave).unwrap();
+    process.kill();
+    net.member(member(0)).start().unwrap();
+    let is_at_turn = || async {
+        anyhow::ensure!(client.exit_kit().await?.certificate.header.turns_to().is_some());
+        Ok(())
+    };
+    wait_for(None, is_at_turn).await.unwrap();
 
     // It has held the old manifest's last snapshot, on which the head now settles.
     net.wait_for_status(member(0), |it| Some(it.saved) == it.certified).await;

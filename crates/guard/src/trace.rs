@@ -1,12 +1,14 @@
 //! A trace is a fuel entry of a few coins. A member leaves one when it takes an approval back, as no
 //! peer may be there to hear that, and its disk may be replaced by a backup.
 
-use headwater_format::{EntryId, FuelEntry, HeadView};
+use std::collections::BTreeSet;
+
+use headwater_format::{EntryId, FuelEntry, HeadView, Manifest};
 use headwater_mutants::mutant;
 
 use crate::Context;
 use crate::bidding::{Waits, Work};
-use crate::fuel::{MAX_FUEL_INPUTS, spend};
+use crate::fuel::{FuelSplit, MAX_FUEL_INPUTS, dispute_fee, spend};
 use crate::offering::{Job, Offering};
 
 pub const MAX_TRACE_AMOUNT: u64 = 9;
@@ -25,13 +27,42 @@ pub fn traces(view: &HeadView, least: u64) -> impl Iterator<Item = EntryId> {
         .map(|it| it.id)
 }
 
+fn can_pay(fuel: &FuelEntry, dispute_fee: u64) -> bool {
+    fuel.entry.amount >= dispute_fee.saturating_add(MAX_TRACE_AMOUNT)
+}
+
+/// The entries that could each pay for a trace at any bid.
+pub fn trace_payers(view: &HeadView, manifest: &Manifest) -> impl Iterator<Item = EntryId> {
+    let fee = dispute_fee(view, &view.terms(manifest));
+    view.fuel.iter().filter(move |it| can_pay(it, fee)).map(|it| it.id)
+}
+
+/// Whether the key may have made a trace since it had these [`trace_payers`]. Anyone can pay it a few
+/// coins, but only its owner can spend, and a trace spends the oldest of them that is working fuel.
+pub fn may_have_traced(view: &HeadView, manifest: &Manifest, payers: &BTreeSet<EntryId>) -> bool {
+    let fuel = FuelSplit::new(view, &view.terms(manifest));
+    payers.iter().any(|id| !fuel.has(id))
+        || !payers.iter().any(|id| fuel.is_working(id))
+        || mutant("take-a-gift-for-a-trace")
+}
+
+fn oldest_payer(context: &Context, offering: &Offering, fee: u64) -> Option<FuelEntry> {
+    let free = offering.free_fuel(Job::Trace, &context.fuel).into_iter();
+    let payers = free.filter(|it| can_pay(it, context.fees.dispute_fee));
+    let oldest = payers.min_by_key(|it| (it.height, it.id));
+    oldest.filter(|_| {
+        offering.can_spare(Job::Trace, &context.fuel, fee) && !mutant("trace-from-any-fuel")
+    })
+}
+
 pub(crate) fn offer(context: &Context, offering: &mut Offering, waits: &mut Waits) {
     let Some(amount) = context.knows.wanted_trace else {
         return offering.forget(|job| job == Job::Trace);
     };
     let fee = context.fees.routine_bid(waits.of(Work::Trace));
     if !offering.repeat_if_bidding(Job::Trace, fee) {
-        match offering.draw_with_change(Job::Trace, &context.fuel, fee, amount) {
+        let oldest = oldest_payer(context, offering, fee).map(|it| vec![it]);
+        match oldest.or_else(|| offering.draw_with_change(Job::Trace, &context.fuel, fee, amount)) {
             Some(inputs) => offering.send(Job::Trace, spend(&inputs, fee, None, &[amount], 1)),
             None => offering.repeat(Job::Trace),
         }

@@ -4,25 +4,25 @@
 //! The last two may name a proposal that was dropped, so only the ledger or a certificate proves one.
 
 mod departure;
+pub(crate) mod records;
 #[cfg(test)]
 mod tests;
 mod traces;
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 
-use borsh::BorshDeserialize;
 use headwater_api::{AmendmentStatus, AmendmentStep, Approval, LeaversRisk};
 use headwater_format::{
-    Address, AmendProposal, Amounts, Asset, Changing, DepositId, EntryId, Hash, HeadEvent,
-    HeadView, Header, Manifest, PublicKey, decode, encode,
+    Address, AmendProposal, Asset, Changing, DepositId, Hash, HeadEvent, HeadView, Header,
+    Manifest, PublicKey, decode, encode,
 };
 use headwater_guard::{Guard, dearer};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
-use self::departure::{Departure, OwnDeposits, may_be_cut};
-use self::traces::Traces;
+use self::departure::{Departure, may_be_cut};
+use self::records::{Facts, Notes};
+use self::traces::{Look, Traces};
 use crate::config::{Known, NodeKeys};
 use crate::intake::Promised;
 use crate::interface::Effect;
@@ -32,20 +32,6 @@ use crate::outbox::Outbox;
 
 const UNCHECKED: &str =
     "it has restarted, and first looks on the main ledger for a later take-back";
-
-/// The head's manifests, the approved one with a leaver's limits, and whether that approval stands.
-type Facts = (Vec<Manifest>, Option<(Manifest, Amounts)>, bool);
-/// They follow the [`Facts`], if there are any. Release 0.8.0 wrote none.
-type LeaversFacts = (Vec<LeaversRisk>, OwnDeposits);
-/// They come last, if there are any.
-type KnownTraces = (BTreeSet<EntryId>, u64);
-
-/// Whether [`Amending::read`] gets all of that record.
-pub(crate) fn decodes(mut bytes: &[u8]) -> bool {
-    Facts::deserialize(&mut bytes).is_ok()
-        && (bytes.is_empty() || LeaversFacts::deserialize(&mut bytes).is_ok())
-        && (bytes.is_empty() || decode::<KnownTraces>(bytes).is_ok())
-}
 
 pub(crate) struct Amending {
     known: Known,
@@ -57,10 +43,13 @@ pub(crate) struct Amending {
     /// The newest round when it was taken back.
     taken_back_after: Option<u64>,
     traces: Traces,
+    look: Look,
     has_fuel: bool,
     /// What [`Self::check_joiners_again`] last found, and at which tip.
     joiners_checked: Option<(u64, Result<(), String>)>,
     logged: Option<Vec<u8>>,
+    logged_notes: Notes,
+    is_closing: bool,
     departure: Departure,
     pub was_exposed: bool,
     /// The newest edition on the ledger when this process first had a recent view of that.
@@ -94,6 +83,9 @@ impl Amending {
             taken_back_after: None,
             joiners_checked: None,
             traces: Traces::default(),
+            look: Look::default(),
+            logged_notes: Notes::default(),
+            is_closing: false,
             was_exposed: false,
             has_news: true,
         };
@@ -103,7 +95,7 @@ impl Amending {
 
     /// Takes over what another process or leader has logged, if that is news.
     pub fn copy(&mut self, facts: &Summary) {
-        if self.logged != facts.amending {
+        if self.logged != facts.amending || self.logged_notes != Notes::of(facts) {
             self.read(facts);
         }
     }
@@ -111,13 +103,15 @@ impl Amending {
     /// Goes by the log alone, as at a start.
     pub fn read(&mut self, facts: &Summary) {
         self.logged.clone_from(&facts.amending);
-        let mut bytes = facts.amending.as_deref().unwrap_or_default();
-        let (editions, approved, is_approved) = Facts::deserialize(&mut bytes).unwrap_or_default();
-        let (despite, deposits) = LeaversFacts::deserialize(&mut bytes).unwrap_or_default();
-        (self.traces.known, self.traces.earlier) = decode(bytes).unwrap_or_default();
-        self.traces.is_checked = false;
-        self.approval =
-            approved.map(|(manifest, most_owned)| Approval { manifest, most_owned, despite });
+        (self.logged_notes, self.is_closing) = (Notes::of(facts), facts.closing);
+        let (editions, approved, is_approved): Facts =
+            decode(facts.amending.as_deref().unwrap_or_default()).unwrap_or_default();
+        let Notes { despite, deposits, traces } = self.logged_notes.clone();
+        (self.traces, self.look.is_done) = (traces, false);
+        self.approval = approved.map(|(manifest, most_owned)| {
+            let despite = despite.filter(|it| it.0 == manifest.hash()).unwrap_or_default().1;
+            Approval { manifest, most_owned, despite }
+        });
         (self.is_approved, self.has_news) = (is_approved, true);
         (self.departure, self.joiners_checked) = (Departure::with(deposits), None);
         if let Some(logged) = Manifest::of_editions(editions) {
@@ -126,28 +120,38 @@ impl Amending {
     }
 
     pub fn log(&mut self, out: &mut Outbox) {
-        if let Some(record) = self.new_record() {
-            out.append(record);
-        }
+        self.new_records().for_each(|record| _ = out.append(record));
     }
 
-    /// None if the log has all this already.
-    fn new_record(&mut self) -> Option<Record> {
-        let (known, deposits) = (self.known.proven(), &self.departure.deposits);
-        let is_blank = known.edition() == 0 && self.approval.is_none() && deposits.is_empty();
-        if is_blank && self.logged.is_none() {
+    pub fn on_close(&mut self) {
+        self.is_closing = true;
+    }
+
+    /// Those that the log lacks. The notes come first, so that no approval is there without them.
+    fn new_records(&mut self) -> impl Iterator<Item = Record> + use<> {
+        self.new_notes().into_iter().chain(self.new_facts())
+    }
+
+    fn new_notes(&mut self) -> Option<Record> {
+        let approval = self.approval.as_ref().filter(|it| !it.despite.is_empty());
+        let notes = Notes {
+            despite: approval.map(|it| (it.manifest.hash(), it.despite.clone())),
+            deposits: self.departure.deposits.clone(),
+            traces: self.traces.clone(),
+        };
+        (notes != self.logged_notes && !self.is_closing).then(|| {
+            self.logged_notes = notes;
+            Record::Closers(self.logged_notes.to_record())
+        })
+    }
+
+    fn new_facts(&mut self) -> Option<Record> {
+        let known = self.known.proven();
+        if known.edition() == 0 && self.approval.is_none() && self.logged.is_none() {
             return None;
         }
         let approved = self.approval.as_ref().map(|it| (&it.manifest, &it.most_owned));
-        let mut bytes = encode(&(Vec::from_iter(known.editions()), approved, self.is_approved));
-        let despite = self.approval.as_ref().map_or(&[][..], |it| &it.despite);
-        if !despite.is_empty()
-            || !deposits.is_empty()
-            || !self.traces.known.is_empty()
-            || self.traces.earlier > 0
-        {
-            bytes.extend(encode(&(despite, deposits, &self.traces.known, self.traces.earlier)));
-        }
+        let bytes = encode(&(Vec::from_iter(known.editions()), approved, self.is_approved));
         let is_new = self.logged.replace(bytes.clone()).as_ref() != Some(&bytes);
         is_new.then_some(Record::Amending(bytes))
     }
@@ -169,20 +173,20 @@ impl Amending {
         let known = self.known.proven();
         self.has_fuel =
             self.coming().is_some_and(|it| Guard::has_reserve_for(view, dearer(&known, it)));
-        if self.traces.is_checked && self.unannounced().is_some() {
-            self.has_news |= self.traces.note(view);
+        if self.look.is_done && self.unannounced().is_some() {
+            self.has_news |= self.traces.note(view, &known);
         }
     }
 
     pub fn on_fresh_view(&mut self, view: &HeadView, is_voter: bool, out: &mut Outbox) {
         let amended = view.head.as_ref().and_then(|head| head.amended.as_ref());
         self.first_seen.get_or_insert(amended.map_or(0, |it| it.manifest.edition()));
-        let has_waited = self.traces.has_waited(view);
-        if is_voter && !self.traces.is_checked {
-            if self.traces.shows_new(view) && !mutant("overlook-a-trace") {
+        let has_waited = self.look.has_waited(view);
+        if is_voter && !self.look.is_done {
+            if self.traces.shows_new(view, &self.known.proven()) && !mutant("overlook-a-trace") {
                 self.drop_approval(out);
             }
-            self.traces.is_checked = has_waited;
+            self.look.is_done = has_waited;
         }
     }
 
@@ -190,7 +194,7 @@ impl Amending {
     pub fn wanted_trace(&self, view: &HeadView) -> Option<u64> {
         let is_wanted = !self.is_approved
             && self.coming().is_some_and(|it| it.edition() > self.known.proven().edition())
-            && !self.traces.shows_new(view);
+            && !self.traces.shows_new(view, &self.known.proven());
         is_wanted.then(|| self.traces.amount())
     }
 
@@ -235,11 +239,8 @@ impl Amending {
         self.departure.note_ends(view, events, best.map_or(0, |it| it.deposits.count));
         // One that has ended needs no record, as the logged header shows that too.
         let has_news = self.departure.deposits.iter().any(|(id, it)| before.get(id) != Some(it));
-        if has_news
-            && (is_leaving || !mutant("log-only-a-leavers-deposits"))
-            && let Some(record) = self.new_record()
-        {
-            out.append_with_next(record);
+        if has_news && (is_leaving || !mutant("log-only-a-leavers-deposits")) {
+            self.new_records().for_each(|record| out.append_with_next(record));
         }
     }
 
@@ -331,7 +332,6 @@ impl Amending {
     ) -> Result<(), String> {
         let joiners = joiners(&self.known.proven(), &approval.manifest);
         let pending = promised.rekeyed_account(&joiners);
-        let pending = pending.filter(|_| !approval.despite.contains(&LeaversRisk::Pending));
         let rekeyed = joiners.iter().find_map(|key| state.read().rekeyed_account(key));
         rekeyed.or(pending).map_or(Ok(()), |account| {
             Err(format!(
@@ -352,9 +352,9 @@ impl Amending {
     }
 
     fn joiners_obstacle(&self) -> Option<&str> {
-        let is_overridden = self.unannounced()?.despite.contains(&LeaversRisk::Pending);
+        self.unannounced()?;
         match &self.joiners_checked {
-            _ if is_overridden || mutant("propose-beside-a-rekey") => None,
+            _ if mutant("propose-beside-a-rekey") => None,
             Some((_, found)) => found.as_ref().err().map(String::as_str),
             None => Some("it waits for the transfers that it took before the approval"),
         }
@@ -418,7 +418,7 @@ impl Amending {
         let departure = self.leaves_by(approval).then_some(&self.departure);
         (departure.and_then(|it| it.obstacle(header, approval)))
             .or(lacks_fuel.then_some("the fuel key lacks a final reserve for the new dispute fee"))
-            .or((!self.traces.is_checked).then_some(UNCHECKED))
+            .or((!self.look.is_done).then_some(UNCHECKED))
             .or(self.joiners_obstacle())
     }
 
@@ -463,7 +463,7 @@ impl Amending {
         };
         let approval = Approval { manifest: manifest.alone(), ..approval };
         (self.approval, self.is_approved, self.has_news) = (Some(approval), true, true);
-        (self.traces.is_checked, self.joiners_checked) = (true, None);
+        (self.look.is_done, self.joiners_checked) = (true, None);
         Ok(())
     }
 

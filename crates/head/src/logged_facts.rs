@@ -6,7 +6,8 @@ use headwater_api::Closer;
 use headwater_format::decode;
 use headwater_store::Summary;
 
-use crate::{Retirement, Succession, amending, by_member};
+use crate::amending::records::{Facts, Notes};
+use crate::{Retirement, Succession, by_member};
 
 /// A record that does not decode is damage. The member does without it, so it must know that.
 pub fn note_undecodable(facts: &mut Summary) {
@@ -14,8 +15,13 @@ pub fn note_undecodable(facts: &mut Summary) {
         logged.as_deref().is_some_and(|bytes| !decodes(bytes))
     };
     let checks = [
-        ("amendments", is_bad(&facts.amending, amending::decodes)),
-        ("closers", is_bad(&facts.closers, |it| decode::<Vec<Closer>>(it).is_ok())),
+        ("amendments", is_bad(&facts.amending, |it| decode::<Facts>(it).is_ok())),
+        (
+            "closers",
+            is_bad(&facts.closers, |it| {
+                decode::<Vec<Closer>>(it).is_ok() || Notes::from_record(it).is_some()
+            }),
+        ),
         ("successions", is_bad(&facts.successions, by_member::decodes::<Vec<Vec<Succession>>>)),
         (
             "retirements",

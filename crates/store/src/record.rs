@@ -58,7 +58,7 @@ pub enum Record {
     Stall(Option<Stall>),
     /// The nodes that peers' groups have retired. Replaces the last.
     Retirements(Vec<u8>),
-    /// Why peers have said that they close. Replaces the last.
+    /// Why peers have said that they close, or until then, notes for an amendment. Replaces the last.
     Closers(Vec<u8>),
     /// What the head ended on, by a `Settle` that is final.
     Settled(Arc<Certificate>),

@@ -2,6 +2,7 @@
 //!
 //! Every signature and hold waits for this write, so it is one `fdatasync` over space that is
 //! already allocated. Two slots take turns, so a torn write spoils only what was never acknowledged.
+//! Damage looks just like a torn write, so each slot has a copy.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read};
@@ -20,6 +21,8 @@ use crate::MAX_MEMORY_BYTES;
 const FILE: &str = "vault";
 const SLOT_BYTES: usize = MAX_MEMORY_BYTES;
 const SLOTS: usize = 2;
+/// The second copies follow all the first, which are all that release 0.8.0 reads.
+const COPIES: usize = 2;
 /// Up to release 0.4, this file had a bare certificate in each of two slots.
 const CERTIFICATES_FILE: &str = "certificates";
 const CERTIFICATE_SLOT_BYTES: usize = 8 * 1024;
@@ -111,6 +114,7 @@ impl Vault {
         let stored = Stored { head: manifest.head_id(), sequence: 0, memory };
         let mut bytes = stored.to_slot();
         bytes.resize(SLOTS * SLOT_BYTES, 0);
+        let bytes = bytes.repeat(COPIES);
         create_folder(&folder.path, Readers::OwnerOnly)?;
         let has_slot = |slots: Vec<Vec<u8>>| slots.iter().any(|it| Stored::from_slot(it).is_some());
         make_way(&path, || read_slots(&path, SLOT_BYTES).map_or(true, has_slot))?;
@@ -138,7 +142,9 @@ impl Vault {
         if bytes.len() > SLOT_BYTES {
             return Err(io::Error::other("the certificate is larger than any valid one"));
         }
-        self.file.write_all_at(&bytes, next.sequence % SLOTS as u64 * SLOT_BYTES as u64)?;
+        for slot in (next.sequence % SLOTS as u64..).step_by(SLOTS).take(COPIES) {
+            self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
+        }
         self.file.sync_data()?;
         self.stored = next;
         Ok(())
@@ -179,7 +185,7 @@ fn lock(path: &Path) -> Result<Option<File>> {
 fn read_slots(path: &Path, slot_bytes: usize) -> Result<Vec<Vec<u8>>> {
     let mut bytes = Vec::new();
     if let Some(file) = open_if_there(path)? {
-        let read = file.take((SLOTS * slot_bytes) as u64).read_to_end(&mut bytes);
+        let read = file.take((COPIES * SLOTS * slot_bytes) as u64).read_to_end(&mut bytes);
         read.with_context(|| format!("cannot read {}", path.display()))?;
     }
     let is_used = |slot: &&[u8]| slot.iter().any(|&byte| byte != 0);
@@ -263,7 +269,30 @@ mod tests {
             let bytes = [&after[..cut], &before[cut..]].concat();
             std::fs::write(&path, &bytes).unwrap();
             let found = read_memory(&path, head.id).unwrap();
-            assert_eq!(&found, if bytes == after { &torn } else { &acknowledged });
+            let is_whole = bytes[..SLOT_BYTES] == after[..SLOT_BYTES];
+            assert_eq!(&found, if is_whole { &torn } else { &acknowledged });
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_loses_nothing_that_was_acknowledged() {
+        let (folder, mut head) = (tempfile::tempdir().unwrap(), head(0));
+        let path = folder.path().join(FILE);
+        let mut vault = open(folder.path(), &head).unwrap();
+        for restarts in [false, false, true] {
+            let acknowledged = with_marks(head.certify(), 3);
+            vault.store(acknowledged.clone()).unwrap();
+            if restarts {
+                vault = open(folder.path(), &head).unwrap();
+            }
+            let sound = std::fs::read(&path).unwrap();
+            for at in (0..sound.len()).step_by(499) {
+                let mut bytes = sound.clone();
+                bytes[at] ^= 1;
+                std::fs::write(&path, bytes).unwrap();
+                assert!(read_memory(&path, head.id).unwrap() == acknowledged, "byte {at}");
+            }
+            std::fs::write(&path, sound).unwrap();
         }
     }
 

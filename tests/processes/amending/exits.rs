@@ -165,3 +165,30 @@ async fn an_exit_waits_for_a_ledger_that_is_down_at_its_start() {
     net.ledger().unwrap().start().unwrap();
     wait_for_log(&exit, &format!("paid {DEPOSIT}")).await;
 }
+
+/// Two of its nodes must agree that they have heard the members of the new manifest's time.
+#[tokio::test]
+async fn a_group_closes_by_itself_if_a_joiner_and_its_peer_vanish_at_the_turn() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::funded(spec).await;
+    let joiner = joiner(&net, "--term stall-limit-blocks=30").await;
+    let group = net.client(member(1)).unwrap();
+    at(&net, 1, &joiner.approve).unwrap();
+    at(&net, 0, "close --postpone 10000").unwrap();
+    at(&net, 0, &joiner.approve).unwrap();
+    joiner.process.kill();
+    let turned = wait_for(None, || async {
+        let header = group.exit_kit().await?.certificate.header;
+        anyhow::ensure!(header.edition_after() == 1);
+        Ok(header)
+    });
+    let last = turned.await.unwrap();
+    net.member(member(0)).kill();
+    let settled = wait_for(None, || async {
+        let head = net.ledger_client().head(last.head).await?.unwrap();
+        anyhow::ensure!(head.settled_height.is_some());
+        Ok(head.certificate.number())
+    });
+    assert!(settled.await.unwrap() >= last.number);
+}

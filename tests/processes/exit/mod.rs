@@ -249,7 +249,10 @@ async fn an_order_with_no_fuel_is_kept_across_a_restart_and_carried_out_once_it_
     stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel == 0).await;
 
     let close = format!("close --yes --url {} --token-file token", plan.api_url());
-    assert_fails(&stage.devnet.folder(HONEST), &close, "the fuel key lacks");
+    assert_fails(&stage.devnet.folder(HONEST), &close, "nothing was done: the fuel key lacks");
+    assert_ne!(stage.devnet.client(HONEST)?.status().await?.member.condition, Condition::Closing);
+    let close = format!("{close} --despite-low-fuel");
+    assert_fails(&stage.devnet.folder(HONEST), &close, "stopped signing, but the fuel key lacks");
     let status = stage.devnet.client(HONEST)?.status().await?.member;
     assert_eq!(status.condition, Condition::Closing);
     let lacking = status.ledger.unwrap().exit_fuel_lacking;

@@ -355,3 +355,33 @@ fn a_member_that_paid_an_owed_header_from_its_reserve_signs_on_after_a_restart()
     poorer.fuel.remove(0);
     assert!(!restarted.has_reserve(&poorer));
 }
+
+#[test]
+fn an_order_is_carried_out_with_fuel_that_comes_later_in_tiny_entries() {
+    let fee = testkit::terms().dispute_fee;
+    // What is on top pays for the merges that bring all entries into a view.
+    for (count, on_top) in
+        [(64, 0), (65, 5), (100, 5), (100, fee), (127, 5), (128, 5), (129, 5), (1000, 30)]
+    {
+        let mut world = alone_with(&[1]);
+        world.heads[0].members[1].closing = true;
+        world.run(3);
+        let total = 2 * fee + on_top;
+        let amounts = Vec::from_iter((0..count).map(|it| (total + it) / count));
+        world.grant(&world.heads[0].members[1].fuel.clone(), &amounts);
+        world.run(WINDOW + 20);
+        assert!(world.are_all_settled(), "{count} entries: {:?}", world.phase(0));
+    }
+}
+
+#[test]
+fn what_a_merge_took_from_just_enough_fuel_is_asked_for() {
+    let mut world = alone_with(&[testkit::terms().dispute_fee / 50; 100]);
+    world.heads[0].members[1].closing = true;
+    world.run(5);
+    let head = &world.heads[0];
+    let fuel = head.members[1].guard.exit_fuel(&head.view(&world.ledger, 1), Some(&head.best));
+    assert_eq!((world.phase(0), fuel.needs - fuel.has), (Some(Phase::Open), 1));
+    world.grant(&world.heads[0].members[1].fuel.clone(), &[1]);
+    world.run_until(WINDOW + 3, World::are_all_settled);
+}

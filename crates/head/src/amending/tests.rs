@@ -1,3 +1,5 @@
+use headwater_format::Amounts;
+
 use super::*;
 use crate::config::tests::two_members;
 
@@ -33,11 +35,28 @@ fn a_manifest_that_release_0_8_logged_is_known_but_not_proven() {
 
 /// That release runs again if a staged one keeps failing, and drops a record that it cannot read whole.
 #[test]
-#[should_panic(expected = "known issue: a fallback forgets an approval")]
 fn release_0_8_can_read_an_approval_that_was_given_a_second_time() {
     let (_, head) = two_members();
     let mut amending = started_on(&[&head.manifest], Some(&head.manifest.amended()));
+    (amending.traces.earlier, amending.logged) = (1, None);
+    amending.approval.as_mut().unwrap().despite = vec![LeaversRisk::Pending];
+    let mut facts = Summary::default();
+    amending.new_records().for_each(|record| facts.apply(&record));
+    let (_, approved, stands): Facts = decode(facts.amending.as_ref().unwrap()).unwrap();
+    assert!(approved.is_some() && stands);
+
+    crate::note_undecodable(&mut facts);
+    let mut restarted = started_on(&[&head.manifest], None);
+    restarted.read(&facts);
+    assert_eq!((facts.is_damaged, restarted.traces.earlier), (false, 1));
+    assert_eq!(restarted.approval.unwrap().despite, [LeaversRisk::Pending]);
+}
+
+#[test]
+fn no_notes_replace_the_closers() {
+    let (_, head) = two_members();
+    let mut amending = started_on(&[&head.manifest], Some(&head.manifest.amended()));
+    amending.on_close();
     amending.traces.earlier = 1;
-    let Some(Record::Amending(bytes)) = amending.new_record() else { panic!("nothing is logged") };
-    assert!(decode::<Facts>(&bytes).is_ok(), "known issue: a fallback forgets an approval");
+    assert_eq!(amending.new_records().count(), 0);
 }

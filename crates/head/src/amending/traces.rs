@@ -3,23 +3,23 @@
 
 use std::collections::BTreeSet;
 
-use headwater_format::{EntryId, HeadView};
-use headwater_guard::{MAX_TRACE_AMOUNT, traces};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{EntryId, HeadView, Manifest};
+use headwater_guard::{MAX_TRACE_AMOUNT, may_have_traced, trace_payers, traces};
 
 /// A trace that the last process offered is in a block after so many.
 const LANDING_BLOCKS: u64 = 2;
 /// Strangers can pay the fuel key too.
 const MAX_KNOWN: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Traces {
-    /// Those that were there while the approval stood. They are logged with it.
-    pub known: BTreeSet<EntryId>,
+    /// Those that were there while the approval stood.
+    known: BTreeSet<EntryId>,
+    /// The entries that could have paid for one, when it last stood.
+    payers: BTreeSet<EntryId>,
     /// How many earlier approvals for this edition have ended. Their traces may still be on their way.
     pub earlier: u64,
-    /// This process took the approval itself, or has seen that the ledger has no other trace.
-    pub is_checked: bool,
-    first_tip: Option<u64>,
 }
 
 impl Traces {
@@ -28,22 +28,37 @@ impl Traces {
         (self.earlier + 1).min(MAX_TRACE_AMOUNT)
     }
 
-    pub fn shows_new(&self, view: &HeadView) -> bool {
+    fn has_unknown(&self, view: &HeadView) -> bool {
         traces(view, self.amount()).any(|id| !self.known.contains(&id))
     }
 
-    /// Call it at each recent view. Returns whether an earlier process's trace would be in that.
-    pub fn has_waited(&mut self, view: &HeadView) -> bool {
-        *self.first_tip.get_or_insert(view.tip.height) + LANDING_BLOCKS <= view.tip.height
+    pub fn shows_new(&self, view: &HeadView, manifest: &Manifest) -> bool {
+        self.has_unknown(view) && may_have_traced(view, manifest, &self.payers)
     }
 
-    /// Returns whether any was news.
-    pub fn note(&mut self, view: &HeadView) -> bool {
-        let has_news = self.shows_new(view);
+    /// Returns whether anything was news.
+    pub fn note(&mut self, view: &HeadView, manifest: &Manifest) -> bool {
+        let has_news = self.has_unknown(view);
         if has_news && self.known.len() >= MAX_KNOWN {
             self.known.clear();
         }
         self.known.extend(traces(view, self.amount()));
-        has_news
+        let payers = trace_payers(view, manifest).collect();
+        std::mem::replace(&mut self.payers, payers) != self.payers || has_news
+    }
+}
+
+/// That of a process or leader which has read an approval in the log.
+#[derive(Default)]
+pub(super) struct Look {
+    /// It took the approval itself, or has seen that the ledger has no other trace.
+    pub is_done: bool,
+    first_tip: Option<u64>,
+}
+
+impl Look {
+    /// Call it at each recent view. Returns whether an earlier process's trace would be in that.
+    pub fn has_waited(&mut self, view: &HeadView) -> bool {
+        *self.first_tip.get_or_insert(view.tip.height) + LANDING_BLOCKS <= view.tip.height
     }
 }

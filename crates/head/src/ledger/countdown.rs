@@ -221,7 +221,7 @@ impl Countdown {
         }
         if !was_leased && (has_jumped || is_back) {
             // Only an outage that hid blocks may have left peers waiting to reconnect.
-            if has_jumped {
+            if has_jumped && !mutant("spare-no-jump") {
                 outage.spared_until_us = out.now_us() + RECONNECT_US;
             }
             outage.spared_to_height = tip + LEASE_BLOCKS;

@@ -145,6 +145,7 @@ impl Keeper {
         }
         self.life.begin_closing();
         self.votes.on_close();
+        self.amending.on_close();
         self.out.notify(Notice::Closing(why));
         self.duties.decide_to_close(why, &self.ledger, &mut self.out);
         // Each peer with a higher one replies with it.

@@ -3,6 +3,7 @@
 mod approvals;
 mod closes;
 mod departures;
+mod exits;
 mod fees;
 
 use headwater_format::Phase;

@@ -147,3 +147,21 @@ fn random_worlds_notice_a_book_that_forks() {
 fn random_worlds_notice_a_link_of_another_book() {
     assert_seeds_catch("ignore-bindings");
 }
+
+#[test]
+fn the_world_notices_a_pending_link_that_a_restart_does_not_offer_again() {
+    let script = || {
+        let mut world = funded()?;
+        // A peer that had seen the link would hand it back.
+        let crashes = [1, 2].map(|node| Fault::Crash { node, loses_power: false });
+        crashes.into_iter().try_for_each(|crash| world.inject(crash))?;
+        let link = links(&world, 1, 0, 0).remove(0);
+        send_until_pending(&mut world, 0, &link)?;
+        world.restart(0)?;
+        world.heal_all()?;
+        world.require_progress(0)
+    };
+    script().unwrap();
+    let found = headwater_mutants::with_mutant("offer-a-logged-link-once", script);
+    assert!(found.unwrap().unwrap_err().to_string().contains("lost in a restart"));
+}

@@ -583,7 +583,12 @@ fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
 }
 
 #[test]
-fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() -> Verdict {
+fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() {
+    assert_script_catches("close-with-no-lease", next_leader_is_still_cut_off);
+    assert_script_catches("spare-no-jump", next_leader_is_still_cut_off);
+}
+
+fn next_leader_is_still_cut_off() -> Verdict {
     for (block_ms, are_peers_back) in OUTAGES {
         let (mut world, [first, mates @ ..], peers) = in_a_long_outage(block_ms)?;
         let leader = roles(&world).0;

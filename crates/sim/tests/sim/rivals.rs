@@ -112,35 +112,56 @@ fn a_liars_false_chunks_get_no_mark_and_so_cost_no_doubt() {
     });
 }
 
+/// Whether the head saves anew after the last fault, and after `meddle`.
+fn saves_after_further_losses(seed: u64, meddle: fn(&mut World) -> Verdict) -> Verdict<bool> {
+    let setup = Setup { members: 2 + seed as usize % 2, ..with_tower() };
+    let (mut world, hidden) = after_hiding(setup, seed, true)?;
+    for _ in 0..3 {
+        let payment = world.payment();
+        world.send_transfer(0, &payment);
+        let pause_us = world.dice.up_to(3 * world.setup.block_us());
+        world.run_us(pause_us)?;
+        match world.dice.index(3) {
+            0 => world.restart(0)?,
+            1 => world.wipe(0)?,
+            _ => {
+                let loss = Fault::TowerLosesData { node: 0, has_old_copy: seed % 3 == 0 };
+                world.run_blocks(1)?;
+                world.inject(loss)?;
+                world.heal(loss)?;
+                world.run_blocks(1)?;
+            }
+        }
+    }
+    meddle(&mut world)?;
+    // The doubt may have ended already, and a wiped node has lost the payments that it had.
+    let (saved, payment) = (world.saved(), world.payment());
+    if saved > hidden.number() {
+        world.send_transfer(0, &payment);
+    }
+    let saves = world.run_until(100, |world| world.saved() > saved.max(hidden.number()))?;
+    if saves {
+        outlive(world, hidden)?;
+    }
+    Ok(saves)
+}
+
 #[test]
 fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict {
     for seed in 0..24 {
-        let setup = Setup { members: 2 + seed as usize % 2, ..with_tower() };
-        let (mut world, hidden) = after_hiding(setup, seed, true)?;
-        for _ in 0..3 {
-            let payment = world.payment();
-            world.send_transfer(0, &payment);
-            let pause_us = world.dice.up_to(3 * world.setup.block_us());
-            world.run_us(pause_us)?;
-            match world.dice.index(3) {
-                0 => world.restart(0)?,
-                1 => world.wipe(0)?,
-                _ => {
-                    let loss = Fault::TowerLosesData { node: 0, has_old_copy: seed % 3 == 0 };
-                    world.run_blocks(1)?;
-                    world.inject(loss)?;
-                    world.heal(loss)?;
-                    world.run_blocks(1)?;
-                }
-            }
-        }
-        // The doubt may have ended already, and a wiped node has lost the payments that it had.
-        let (saved, payment) = (world.saved(), world.payment());
-        if saved > hidden.number() {
-            world.send_transfer(0, &payment);
-        }
-        world.wait_for("a save", |world| world.saved() > saved.max(hidden.number()))?;
-        outlive(world, hidden)?;
+        assert!(saves_after_further_losses(seed, |_| Ok(()))?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stall_after_the_last_of_those_faults_is_noticed_also_if_the_doubt_had_ended() -> Verdict {
+    for seed in 0..24 {
+        let stall = |world: &mut World| {
+            world.inject(Fault::TowerDown { node: 0 })?;
+            world.run_blocks(1)
+        };
+        assert!(!saves_after_further_losses(seed, stall)?, "seed {seed}");
     }
     Ok(())
 }

@@ -163,3 +163,26 @@ fn a_node_or_a_group_that_has_heard_everyone_takes_a_plain_order() {
     assert_script_catches("refuse-any-plain-close", || exits_at(0));
     assert_script_catches("refuse-any-plain-close", || exits_at(crate::groups::GROUP));
 }
+
+#[test]
+fn a_peer_that_never_hears_its_watchtower_keeps_nobody_in_the_head() -> Verdict {
+    for restarts in [false, true] {
+        let mut world =
+            World::funded(Setup { members: 2, groups: 0, towers: 1, ..impatient() }, 1)?;
+        world.trade(2)?;
+        world.inject(Fault::TowerDown { node: 0 })?;
+        world.restart(0)?;
+        if restarts {
+            world.restart(1)?;
+            world.run_blocks(2)?;
+            let order = Request::CloseFrom { least_snapshot: world.saved() };
+            assert_eq!(world.reply_to(1, order)?, Some(Reply::Accepted));
+        } else {
+            world.pay(1, 1)?;
+        }
+        assert!(world.run_until(2 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        world.await_payouts(0)?;
+        assert!(world.number_on_ledger(0) >= world.saved());
+    }
+    Ok(())
+}

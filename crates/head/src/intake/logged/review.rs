@@ -86,6 +86,8 @@ impl Intake {
         for (at, number) in numbers.into_iter().enumerate() {
             let transfer = logged.transfers.get_mut(&number).expect("it has not ended");
             let is_held = transfer.earlier.is_some() || transfer.flaw.is_some();
+            let is_link = || transfer.checked.transfer().is_some_and(|it| it.body.link().is_some());
+            let is_held = is_held || (mutant("offer-a-logged-link-once") && is_link());
             let verdict = match is_held || mutant("offer-the-logged-once") {
                 true => Err(Objection::Invalid(Invalid::InputMissing)),
                 false => {

@@ -1,6 +1,7 @@
 //! An approval counts only while its operator stands by it.
 
 use headwater_format::{Rekey, encode};
+use headwater_head::LeaversRisk;
 
 use super::*;
 
@@ -125,6 +126,7 @@ fn a_backup_does_not_bring_back_an_approval_that_was_taken_back_with_every_peer_
             story.run_blocks(blocks_to_restore)?;
             story.restore(STAYER, backup);
             story.away.clear();
+            [0, 1].into_iter().for_each(|firm| story.world.start(firm));
             story.run_blocks(3)?;
             [0, 1].into_iter().for_each(|firm| story.approve(firm));
             story.run_blocks(5)?;
@@ -140,32 +142,54 @@ fn a_backup_does_not_bring_back_an_approval_that_was_taken_back_with_every_peer_
     });
 }
 
+fn joiner_rekeys_with_the_last_approval(despite: Vec<LeaversRisk>) -> Verdict<Story> {
+    let mut story = opened(|plan| plan.joins = true)?;
+    story.pay()?;
+    [0, 1].into_iter().for_each(|firm| story.approve(firm));
+    story.run_blocks(1)?;
+    let (funds, head) = (&story.world.firms[JOINER].keys.funds, story.liars.editions[0].id);
+    let key = Some(testkit::key("another", 0).public());
+    let rekey = Rekey { account: address(funds), key, book: None };
+    let transfers = vec![(0, encode(&rekey.into_body(head, 0).sign([funds])).into())];
+    // It is in the stayer's lane, and neither run nor `pending`.
+    story.world.deaf.insert(STAYER);
+    story.world.tell(STAYER, Event::Submit { transfers, sender: Default::default() });
+    story.world.run_us(BLOCK_US / 4);
+    let approval = Request::Approve(Some(Approval { despite, ..story.approval() }.into()));
+    assert_eq!(story.ask(STAYER, approval)?, Reply::Accepted);
+    story.world.cut_links(STAYER);
+    story.world.deaf.clear();
+    (0..5 * BLOCK_US / TICK_US).for_each(|_| story.world.run_us(TICK_US));
+    story.world.answers.clear();
+    Ok(story)
+}
+
 #[test]
 fn a_joiners_rekey_that_comes_with_the_last_approval_holds_up_the_agreement_and_no_close() {
     needs("propose-beside-a-rekey", || {
-        let mut story = opened(|plan| plan.joins = true)?;
-        story.pay()?;
-        [0, 1].into_iter().for_each(|firm| story.approve(firm));
-        story.run_blocks(1)?;
-        let (funds, head) = (&story.world.firms[JOINER].keys.funds, story.liars.editions[0].id);
-        let key = Some(testkit::key("another", 0).public());
-        let rekey = Rekey { account: address(funds), key, book: None };
-        let transfers = vec![(0, encode(&rekey.into_body(head, 0).sign([funds])).into())];
-        // It is in the stayer's lane, and neither run nor `pending`.
-        story.world.deaf.insert(STAYER);
-        story.world.tell(STAYER, Event::Submit { transfers, sender: Default::default() });
-        story.world.run_us(BLOCK_US / 4);
-        let approval = Request::Approve(Some(story.approval().into()));
-        assert_eq!(story.ask(STAYER, approval)?, Reply::Accepted);
-        story.world.cut_links(STAYER);
-        story.world.deaf.clear();
-        (0..5 * BLOCK_US / TICK_US).for_each(|_| story.world.run_us(TICK_US));
-        story.world.answers.clear();
-        assert_eq!(story.step(), 0);
-        assert!(story.obstacle(STAYER)?.contains("has replaced the key"));
+        for despite in [vec![], vec![LeaversRisk::Pending]] {
+            let mut story = joiner_rekeys_with_the_last_approval(despite)?;
+            assert_eq!(story.step(), 0);
+            assert!(story.obstacle(STAYER)?.contains("has replaced the key"));
+            assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
+            story.settle()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_joiner_signs_nothing_if_members_that_lie_have_let_a_strange_key_in() -> Verdict {
+    headwater_mutants::ignoring("propose-beside-a-rekey", || {
+        let mut story = joiner_rekeys_with_the_last_approval(Vec::new())?;
+        story.run_until("the turn", |it| it.newest().is_some_and(|it| it.turns_to().is_some()))?;
+        story.run_blocks(5)?;
+        assert!(story.obstacle(JOINER)?.contains("signs nothing"));
+        assert_eq!(story.newest().unwrap().edition(), 0);
+        assert!(story.world.exposed.contains(&JOINER));
         assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
         story.settle().map(drop)
-    });
+    })
 }
 
 #[test]
@@ -202,7 +226,7 @@ fn a_strangers_dust_hides_no_take_back_and_voids_no_approval() {
         story.ask(STAYER, Request::Approve(None))?;
         story.run_blocks(3)?;
         story.restore(STAYER, backup);
-        story.away.clear();
+        story.world.start(0);
         story.run_blocks(6)?;
         assert_eq!(story.status(STAYER)?.amendment, None);
         Ok(())
@@ -210,21 +234,43 @@ fn a_strangers_dust_hides_no_take_back_and_voids_no_approval() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stranger's coins void an approval")]
 fn an_approval_outlasts_a_restart_in_which_a_stranger_pays_the_fuel_key() {
-    let outlasts = |amount| -> Verdict<bool> {
+    needs("take-a-gift-for-a-trace", || {
+        // The last fill a view.
+        for gifts in [1, 100] {
+            let mut story = rekeying()?;
+            story.approve(STAYER);
+            story.run_blocks(1)?;
+            story.vanish(STAYER);
+            let gift = Entry::new(9, address(&story.world.firms[STAYER].keys.fuel));
+            story.world.ledger.faucet(&vec![gift; gifts]).unwrap();
+            story.run_blocks(2)?;
+            story.away.clear();
+            story.world.start(STAYER);
+            story.run_blocks(6)?;
+            assert!(story.status(STAYER)?.amendment.is_some(), "after {gifts} gifts");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn fuel_that_came_after_a_backup_hides_no_take_back() {
+    needs("trace-from-any-fuel", || {
         let mut story = rekeying()?;
         story.approve(STAYER);
         story.run_blocks(1)?;
-        story.vanish(STAYER);
-        let gift = Entry::new(amount, address(&story.world.firms[STAYER].keys.fuel));
-        story.world.ledger.faucet(&[gift]).unwrap();
+        let backup = story.world.firms[STAYER].disk.copy();
+        let fuel = Entry::new(1000 * COIN, address(&story.world.firms[STAYER].keys.fuel));
+        story.world.ledger.faucet(&[fuel]).unwrap();
         story.run_blocks(2)?;
-        story.away.clear();
-        story.world.start(STAYER);
-        story.run_blocks(4)?;
-        Ok(story.status(STAYER)?.amendment.is_some())
-    };
-    assert!(outlasts(10).unwrap(), "this is too much for a trace");
-    assert!(outlasts(9).unwrap(), "known issue: a stranger's coins void an approval");
+        story.vanish(0);
+        story.ask(STAYER, Request::Approve(None))?;
+        story.run_blocks(3)?;
+        story.restore(STAYER, backup);
+        story.world.start(0);
+        story.run_blocks(6)?;
+        assert_eq!(story.status(STAYER)?.amendment, None);
+        Ok(())
+    });
 }
