@@ -7,7 +7,7 @@
 **Cause.** Any new entry of so few coins passes for the member's own trace, whoever paid it.
 
 **Fix.** A stranger can pay the key, but cannot spend from it. So a trace is paid from the oldest working entry, and the log has the entries that could have paid for one. While all those are unspent, there is no trace.
-It must be the oldest: fuel that came after a backup is unknown to it.
+It must be the oldest: fuel that came after a backup is unknown to it. We first went by the entries' heights, and a test showed that the faucet's all have height 0. So the log keeps them in the order in which they were seen.
 
 **Options not taken.** A secret amount has only some thousand values, and does nothing in a view that dust has filled. Spending all working fuel at once would make an owed header borrow from the reserve.
 

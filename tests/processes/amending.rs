@@ -13,7 +13,9 @@ use headwater_client::Client;
 use headwater_client::api::AmendmentStep;
 use headwater_devnet::{Plan, Process, Spec, wait_for};
 use headwater_files::read_key;
-use headwater_format::{Address, Answer, Entry, Output, Refusal, Rekey, TransferId, encode};
+use headwater_format::{
+    Address, Answer, Asset, Body, Entry, Output, Refusal, Rekey, TransferId, encode,
+};
 use headwater_guard::fuel_plan;
 use serde_json::Value;
 
@@ -83,6 +85,14 @@ async fn fuel_times(net: &Net, key: &Path, times: u64) {
     let amounts = fuel_plan(&net.plan().spec.terms).into_iter();
     let entries: Vec<_> = amounts.map(|amount| Entry::new(amount * times, address)).collect();
     net.ledger_admin().unwrap().faucet(&entries).await.unwrap();
+}
+
+async fn burn_fuel(net: &Net, key: &Path) {
+    let (key, ledger) = (read_key(key).unwrap(), net.ledger_client());
+    let all = ledger.all_entries(&Address::owner_only(key.public()), Asset::COIN).await.unwrap();
+    let fee = all.iter().map(|it| it.entry.amount).sum();
+    let body = Body { fee, ..Body::new(all.iter().map(|it| it.id).collect(), Vec::new()) };
+    ledger.offer(&body.sign([&key])).await.unwrap();
 }
 
 /// Makes `PREFIXhead.key`, `PREFIXfuel.key` and their card, for the folder's funds key.
@@ -378,16 +388,16 @@ async fn nobody_approves_a_joiner_whose_money_a_strange_key_could_spend() {
     let refusal = joiner.snapshot(0).await.unwrap_err().to_string();
     assert!(refusal.contains("vouches for no snapshot"), "{refusal}");
 
-    // The joiner vanishes before the agreement, so the head gets no further than the turn.
+    // The joiner loses its fuel before the agreement, so it signs nothing after the turn.
     net.member(member(0)).kill();
     at(&net, 1, &leave).unwrap();
-    process.kill();
+    burn_fuel(&net, &folder.join("fuel.key")).await;
     net.member(member(0)).start().unwrap();
     let is_at_turn = || async {
         anyhow::ensure!(client.exit_kit().await?.certificate.header.turns_to().is_some());
         Ok(())
     };
-    wait_for(None, is_at_turn).await.unwrap();
+    wait_for(Some(&process), is_at_turn).await.unwrap();
 
     // It has held the old manifest's last snapshot, on which the head now settles.
     net.wait_for_status(member(0), |it| Some(it.saved) == it.certified).await;

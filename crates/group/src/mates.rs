@@ -17,6 +17,8 @@ use crate::{Config, Notice};
 
 /// Counting reports, not time, keeps a node that was itself paused from dropping good links.
 const UNANSWERED_REPORTS: u32 = 6;
+/// Fewer than fit in the wait of an order to close, after which a mate must have spoken since.
+const RECENT_REPORTS: u32 = 3;
 const NO_SEAT: &str = "it has no seat in this group";
 
 #[derive(Default)]
@@ -324,6 +326,12 @@ impl Mates {
 
     pub fn health(&self, seat: Seat) -> Option<Health> {
         self.seats[seat.index()].as_ref()?.link.as_ref()?.health
+    }
+
+    /// A link that is cut stays for some seconds, with the last that came on it.
+    pub fn has_spoken_lately(&self, seat: Seat) -> bool {
+        let link = self.seats[seat.index()].as_ref().and_then(|mate| mate.link.as_ref());
+        link.is_some_and(|it| it.unanswered <= RECENT_REPORTS || mutant("trust-a-silent-witness"))
     }
 
     /// The node that says that it leads, in the highest term.

@@ -19,8 +19,8 @@ mod tower;
 mod trace;
 
 use headwater_format::{
-    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, KnownManifest, List,
-    Manifest, Page, Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
+    BlockRef, Certificate, DepositId, EntryId, Hash, HeadId, HeadOnLedger, HeadView, KnownManifest,
+    List, Manifest, Page, Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
 };
 use headwater_mutants::mutant;
 
@@ -59,6 +59,8 @@ pub struct Knowledge<'a> {
     pub would_publish: Option<u64>,
     /// The amount of the [trace](traces) of a take-back, until the ledger has it.
     pub wanted_trace: Option<u64>,
+    /// The first of these that is free pays for it. See [`may_have_traced`].
+    pub trace_payers: &'a [EntryId],
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
     /// The list of withdrawals with this hash, if at hand.
@@ -78,6 +80,7 @@ impl<'a> Knowledge<'a> {
             publish,
             would_publish,
             wanted_trace: None,
+            trace_payers: &[],
             page: &|_| None,
             list: &|_| None,
         }

@@ -1,8 +1,6 @@
 //! A trace is a fuel entry of a few coins. A member leaves one when it takes an approval back, as no
 //! peer may be there to hear that, and its disk may be replaced by a backup.
 
-use std::collections::BTreeSet;
-
 use headwater_format::{EntryId, FuelEntry, HeadView, Manifest};
 use headwater_mutants::mutant;
 
@@ -27,19 +25,18 @@ pub fn traces(view: &HeadView, least: u64) -> impl Iterator<Item = EntryId> {
         .map(|it| it.id)
 }
 
-fn can_pay(fuel: &FuelEntry, dispute_fee: u64) -> bool {
-    fuel.entry.amount >= dispute_fee.saturating_add(MAX_TRACE_AMOUNT)
-}
-
 /// The entries that could each pay for a trace at any bid.
 pub fn trace_payers(view: &HeadView, manifest: &Manifest) -> impl Iterator<Item = EntryId> {
     let fee = dispute_fee(view, &view.terms(manifest));
-    view.fuel.iter().filter(move |it| can_pay(it, fee)).map(|it| it.id)
+    view.fuel
+        .iter()
+        .filter(move |it| it.entry.amount >= fee.saturating_add(MAX_TRACE_AMOUNT))
+        .map(|it| it.id)
 }
 
 /// Whether the key may have made a trace since it had these [`trace_payers`]. Anyone can pay it a few
-/// coins, but only its owner can spend, and a trace spends the oldest of them that is working fuel.
-pub fn may_have_traced(view: &HeadView, manifest: &Manifest, payers: &BTreeSet<EntryId>) -> bool {
+/// coins, but only its owner can spend, and a trace spends the first of them that is working fuel.
+pub fn may_have_traced(view: &HeadView, manifest: &Manifest, payers: &[EntryId]) -> bool {
     let fuel = FuelSplit::new(view, &view.terms(manifest));
     payers.iter().any(|id| !fuel.has(id))
         || !payers.iter().any(|id| fuel.is_working(id))
@@ -47,9 +44,9 @@ pub fn may_have_traced(view: &HeadView, manifest: &Manifest, payers: &BTreeSet<E
 }
 
 fn oldest_payer(context: &Context, offering: &Offering, fee: u64) -> Option<FuelEntry> {
-    let free = offering.free_fuel(Job::Trace, &context.fuel).into_iter();
-    let payers = free.filter(|it| can_pay(it, context.fees.dispute_fee));
-    let oldest = payers.min_by_key(|it| (it.height, it.id));
+    let free = offering.free_fuel(Job::Trace, &context.fuel);
+    let mut payers = context.knows.trace_payers.iter();
+    let oldest = payers.find_map(|id| free.iter().find(|it| it.id == *id).copied());
     oldest.filter(|_| {
         offering.can_spare(Job::Trace, &context.fuel, fee) && !mutant("trace-from-any-fuel")
     })

@@ -13,7 +13,7 @@ use std::cell::Cell;
 
 use headwater_api::{AmendmentStatus, AmendmentStep, Approval, LeaversRisk};
 use headwater_format::{
-    Address, AmendProposal, Asset, Changing, DepositId, Hash, HeadEvent, HeadView, Header,
+    Address, AmendProposal, Asset, Changing, DepositId, EntryId, Hash, HeadEvent, HeadView, Header,
     Manifest, PublicKey, decode, encode,
 };
 use headwater_guard::{Guard, dearer};
@@ -196,6 +196,10 @@ impl Amending {
             && self.coming().is_some_and(|it| it.edition() > self.known.proven().edition())
             && !self.traces.shows_new(view, &self.known.proven());
         is_wanted.then(|| self.traces.amount())
+    }
+
+    pub fn trace_payers(&self) -> &[EntryId] {
+        &self.traces.payers
     }
 
     pub fn is_approved(&self) -> bool {

@@ -245,8 +245,8 @@ pub enum Failure {
     /// Check that `best` has all that was saved, and send [`Request::CloseFrom`].
     #[error(
         "nothing was done: this node has not heard every peer, its watchtower and the main ledger \
-         since it started, or has been replaced. So its snapshot, {best}, may not be the newest, \
-         and a close would undo any later one"
+         since it started, or has been replaced, or has no other node of its group to vouch for it. \
+         So its snapshot, {best}, may not be the newest, and a close would undo any later one"
     )]
     Unvouched { best: u64 },
     /// Wait until the member has caught up, or exit with a newer kit.

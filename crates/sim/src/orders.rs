@@ -6,10 +6,16 @@ use crate::{Verdict, World};
 
 impl World {
     pub fn order_close(&mut self, node: usize) -> Verdict {
+        let asked_us = self.now_us();
         if let Some(Reply::Failed(Failure::Unvouched { best })) =
             self.reply_to(node, Request::Close)?
         {
-            self.check_refusal_to_close(node)?;
+            // By then a group's node has given up on its mates, and answers for itself.
+            let is_alone = self.nodes[node].listed.is_some()
+                && asked_us + self.setup.tuning.longest_silence_us() <= self.now_us();
+            if !is_alone {
+                self.check_refusal_to_close(node)?;
+            }
             self.paths.reach("an order had to name its snapshot");
             self.reply_to(node, Request::CloseFrom { least_snapshot: best })?;
         }

@@ -60,6 +60,8 @@ impl Replica {
             self.leaderless.inherit(witnesses.iter().flatten().map(|it| it.waited));
             self.tell(GroupNews::PeersHeard);
         }
-        self.tell(GroupNews::HasWitness(witnesses.iter().any(Option::is_some)));
+        let is_there =
+            |seat: Seat| witnesses[seat.index()].is_some() && self.mates.has_spoken_lately(seat);
+        self.tell(GroupNews::HasWitness(Seat::BOTH.into_iter().any(is_there)));
     }
 }

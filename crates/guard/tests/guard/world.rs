@@ -80,6 +80,7 @@ impl Head {
         member.closing |= view.shows_close();
         let knows = Knowledge {
             wanted_trace: None,
+            trace_payers: &[],
             list: &|_| None,
             best: Some(&self.best),
             own: Some(member.own.as_ref().unwrap_or(&self.best)),

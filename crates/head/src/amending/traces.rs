@@ -16,8 +16,9 @@ const MAX_KNOWN: usize = 256;
 pub(super) struct Traces {
     /// Those that were there while the approval stood.
     known: BTreeSet<EntryId>,
-    /// The entries that could have paid for one, when it last stood.
-    payers: BTreeSet<EntryId>,
+    /// The entries that could have paid for one, when it last stood. Those seen first come first, as
+    /// more backups know them.
+    pub payers: Vec<EntryId>,
     /// How many earlier approvals for this edition have ended. Their traces may still be on their way.
     pub earlier: u64,
 }
@@ -43,7 +44,8 @@ impl Traces {
             self.known.clear();
         }
         self.known.extend(traces(view, self.amount()));
-        let payers = trace_payers(view, manifest).collect();
+        let mut payers: Vec<_> = trace_payers(view, manifest).collect();
+        payers.sort_by_key(|id| self.payers.iter().position(|it| it == id).unwrap_or(usize::MAX));
         std::mem::replace(&mut self.payers, payers) != self.payers || has_news
     }
 }

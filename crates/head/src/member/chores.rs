@@ -150,6 +150,7 @@ impl Keeper {
                 approved: certificates.approved(),
                 closing: false,
                 wanted_trace: self.ledger.view().and_then(|it| self.amending.wanted_trace(it)),
+                trace_payers: self.amending.trace_payers(),
                 page,
                 list: &|hash| self.executor.list(hash),
             };

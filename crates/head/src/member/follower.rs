@@ -48,6 +48,8 @@ pub trait GroupLog {
 pub(super) struct Follower {
     log_reading: LogReading,
     pub has_new_facts: bool,
+    /// A mate has heard every peer too, and has no better certificate.
+    pub has_witness: bool,
     knows_pending: bool,
 }
 

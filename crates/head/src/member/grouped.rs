@@ -53,7 +53,7 @@ pub enum GroupNews {
     MateCloses(CloseReason),
     /// Its mates have heard every peer on its behalf, and have no better certificate.
     PeersHeard,
-    /// Whether a mate has heard every peer too, and has no better certificate than this leader.
+    /// Whether a mate has heard every peer too, and has no better certificate than this node.
     HasWitness(bool),
     /// Some peer may be waiting for this leader in vain.
     Knocked,
@@ -166,7 +166,11 @@ impl Member {
     /// it `is_binding`, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_binding: bool) {
         self.keeper.out.set_now(now);
-        self.change_role(Role::Follower(Follower::default()), &Summary::default());
+        let mut follower = Follower::default();
+        // It may have stepped down to take an order, which comes before any news.
+        follower.has_witness =
+            self.role.voter().and_then(|it| it.term.as_ref()).is_some_and(|it| it.has_witness);
+        self.change_role(Role::Follower(follower), &Summary::default());
         let keeper = &mut self.keeper;
         keeper.executor.set_chosen(None, &mut keeper.out);
         let is_closed = keeper.ledger.view().is_some_and(|view| view.shows_close());
@@ -232,6 +236,9 @@ impl Member {
             (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),
             (GroupNews::HasWitness(has_witness), Role::Voter(voter)) => {
                 voter.term.iter_mut().for_each(|term| term.has_witness = has_witness);
+            }
+            (GroupNews::HasWitness(has_witness), Role::Follower(follower)) => {
+                follower.has_witness = has_witness
             }
             (GroupNews::Paths(paths), _) => keeper.set_paths(paths),
             (GroupNews::FromPeer { message: Message::Retired(all), .. }, _) => {
@@ -325,7 +332,12 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        self.report().status()
+        let status = self.report().status();
+        let is_held = self.follows_with_no_witness()
+            && !self.keeper.life.is_closing()
+            && !self.keeper.life.has_left();
+        let close_held_by = status.close_held_by.or(is_held.then_some(CloseHold::Unvouched));
+        Status { close_held_by, ..status }
     }
 
     /// Who its leader is to peers in that term. Term 0 is for a node that only calls.

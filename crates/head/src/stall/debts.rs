@@ -4,6 +4,7 @@ use headwater_api::{Debt, Owed};
 use headwater_mutants::mutant;
 use headwater_step::Lanes;
 
+use super::steps::Step;
 use super::{Finding, OwedProposals, Stalls};
 use crate::config::Identity;
 use crate::executor::Executor;
@@ -38,6 +39,11 @@ impl Debts<'_> {
             Owed::Hold => steps.certified.since_us(self.votes.holds().saved() + 1),
             Owed::OneSeal | Owed::Signature => {
                 steps.executed.since_us(self.votes.signing().oldest()?)
+            }
+            // This member may have sealed further ahead than an honest peer, before a stall.
+            Owed::Seal if !mutant("age-a-seal-through-a-stall") => {
+                let since_us = |step: &Step| step.since_us(self.executor.executed() + 1);
+                Some(since_us(&steps.sealed)?.max(since_us(&steps.next)?))
             }
             _ => steps.sealed.since_us(self.executor.executed() + 1),
         };

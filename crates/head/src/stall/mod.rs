@@ -71,6 +71,7 @@ impl Stalls {
         let Some(executed) = executed else { return *steps = Steps::default() };
         let (saved, certified) = (votes.holds().saved(), votes.certificates().certified());
         steps.sealed.watch(executed + 1..lanes.sealed() + 1, now_us);
+        steps.next.watch(executed + 1..executed + 2, now_us);
         steps.executed.watch(votes.signing().oldest().map_or(0..0, |it| it..executed + 1), now_us);
         steps.certified.watch(saved + 1..certified + 1, now_us);
         steps.saving.watch(saved + 1..lanes.sealed() + 1, now_us);

@@ -62,6 +62,8 @@ impl Saving {
 #[derive(Default)]
 pub(crate) struct Steps {
     pub sealed: Step,
+    /// Of the round that is to run next.
+    pub next: Step,
     pub executed: Step,
     pub certified: Step,
     pub saving: Saving,

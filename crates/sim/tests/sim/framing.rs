@@ -154,3 +154,26 @@ fn two_members_that_both_say_that_they_have_no_link_are_believed() -> Verdict {
     assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![1, 2]));
     world.heal_and_finish()
 }
+
+#[test]
+fn a_member_that_had_sealed_further_ahead_blames_no_honest_one_when_a_stall_ends() {
+    assert_race_catches("age-a-seal-through-a-stall", |seed| {
+        let mut world =
+            World::funded(Setup { liars: 1, delay_us: 10_000, ..Setup::default() }, seed)?;
+        world.inject(Fault::Pause { node: LIAR })?;
+        for _ in 0..40 {
+            let transfers = world.wallets(0).run(headwater_sim::Errand::Pay).concat();
+            world.submit(0, transfers);
+            world.run_us(3_000)?;
+        }
+        world.run_us(1_500_000)?;
+        world.heal_all()?;
+        for _ in 0..1_000 {
+            world.run_us(100)?;
+            for node in HONEST {
+                assert!(world.status_of(node)?.owed.iter().all(|it| it.member == LIAR));
+            }
+        }
+        Ok(())
+    });
+}

@@ -64,7 +64,10 @@ fn an_order_to_close_at_the_one_with_no_ledger_is_carried_out_by_the_other() {
             if is_other_wiped {
                 world.wipe(nodes[1 - blind])?;
             }
-            assert_eq!(world.reply_to(nodes[blind], Request::Close)?, Some(Reply::AcceptedForNow));
+            // A mate that has lost its disk vouches for nothing.
+            let named = Request::CloseFrom { least_snapshot: world.saved() };
+            let order = if is_other_wiped { named } else { Request::Close };
+            assert_eq!(world.reply_to(nodes[blind], order)?, Some(Reply::AcceptedForNow));
             assert!(world.run_until(4, |it| it.phase(0) != Some(Phase::Open))?);
             assert_eq!(world.number_on_ledger(0), world.saved());
             let status = world.status_of(nodes[blind])?;

@@ -292,7 +292,8 @@ fn a_follower_that_is_left_alone_contests_and_settles() {
 fn the_operator_closes_at_the_last_node() -> Verdict {
     let (mut world, _, [last, _]) = grouped(setup())?;
     (0..world.nodes.len()).filter(|&node| node != last).for_each(|node| world.vanish(node));
-    assert_eq!(world.reply_to(last, Request::Close)?, Some(Reply::AcceptedForNow));
+    let order = Request::CloseFrom { least_snapshot: world.saved() };
+    assert_eq!(world.reply_to(last, order)?, Some(Reply::AcceptedForNow));
     world.await_payouts(0)?;
     world.finish()
 }

@@ -148,7 +148,11 @@ fn a_group_whose_nodes_have_not_heard_its_peers_closes_on_an_order() -> Verdict 
     [0, 1, gone].into_iter().for_each(|node| world.vanish(node));
     world.restart(back)?;
     is_held(&mut world, stays)?;
-    world.reply_to(stays, Request::Close)?;
+    assert!(matches!(
+        world.reply_to(stays, Request::Close)?,
+        Some(headwater_head::Reply::Failed(_))
+    ));
+    world.reply_to(stays, Request::CloseFrom { least_snapshot: world.saved() })?;
     world.await_payouts(0)?;
     world.finish()
 }

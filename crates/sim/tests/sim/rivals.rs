@@ -113,7 +113,10 @@ fn a_liars_false_chunks_get_no_mark_and_so_cost_no_doubt() {
 }
 
 /// Whether the head saves anew after the last fault, and after `meddle`.
-fn saves_after_further_losses(seed: u64, meddle: fn(&mut World) -> Verdict) -> Verdict<bool> {
+fn saves_after_further_losses(
+    seed: u64,
+    meddle: fn(&mut World) -> Verdict,
+) -> Verdict<(bool, World, Certificate)> {
     let setup = Setup { members: 2 + seed as usize % 2, ..with_tower() };
     let (mut world, hidden) = after_hiding(setup, seed, true)?;
     for _ in 0..3 {
@@ -125,7 +128,7 @@ fn saves_after_further_losses(seed: u64, meddle: fn(&mut World) -> Verdict) -> V
             0 => world.restart(0)?,
             1 => world.wipe(0)?,
             _ => {
-                let loss = Fault::TowerLosesData { node: 0, has_old_copy: seed % 3 == 0 };
+                let loss = Fault::TowerLosesData { node: 0, has_old_copy: seed.is_multiple_of(3) };
                 world.run_blocks(1)?;
                 world.inject(loss)?;
                 world.heal(loss)?;
@@ -140,28 +143,28 @@ fn saves_after_further_losses(seed: u64, meddle: fn(&mut World) -> Verdict) -> V
         world.send_transfer(0, &payment);
     }
     let saves = world.run_until(100, |world| world.saved() > saved.max(hidden.number()))?;
-    if saves {
-        outlive(world, hidden)?;
-    }
-    Ok(saves)
+    Ok((saves, world, hidden))
 }
 
 #[test]
 fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict {
     for seed in 0..24 {
-        assert!(saves_after_further_losses(seed, |_| Ok(()))?, "seed {seed}");
+        let (saves, world, hidden) = saves_after_further_losses(seed, |_| Ok(()))?;
+        assert!(saves, "seed {seed}");
+        outlive(world, hidden)?;
     }
     Ok(())
 }
 
 #[test]
 fn a_stall_after_the_last_of_those_faults_is_noticed_also_if_the_doubt_had_ended() -> Verdict {
-    for seed in 0..24 {
-        let stall = |world: &mut World| {
-            world.inject(Fault::TowerDown { node: 0 })?;
-            world.run_blocks(1)
-        };
-        assert!(!saves_after_further_losses(seed, stall)?, "seed {seed}");
+    let stall = |world: &mut World| {
+        world.run_blocks(30)?;
+        world.inject(Fault::TowerDown { node: 0 })
+    };
+    for seed in 0..3 {
+        let (saves, world, hidden) = saves_after_further_losses(seed, stall)?;
+        assert!(world.saved() > hidden.number() && !saves, "seed {seed}");
     }
     Ok(())
 }

@@ -186,3 +186,31 @@ fn a_peer_that_never_hears_its_watchtower_keeps_nobody_in_the_head() -> Verdict 
     }
     Ok(())
 }
+
+#[test]
+fn a_node_whose_mates_have_gone_on_without_it_closes_only_on_a_named_snapshot() {
+    let script = || {
+        for was_leader in [false, true] {
+            let (mut world, leader, [follower, third]) = grouped(impatient())?;
+            world.trade(3)?;
+            let (alone, mate) = if was_leader { (leader, follower) } else { (follower, leader) };
+            for other in [mate, third, 0, 1] {
+                world.inject(Fault::Cut { from: alone, to: other })?;
+                world.inject(Fault::Cut { from: other, to: alone })?;
+            }
+            let payment = world.payment();
+            assert!(world.answer_to(mate, &payment)?.is_final());
+            [0, 1, mate, third].into_iter().for_each(|node| world.vanish(node));
+            let reply = world.reply_to(alone, Request::Close)?;
+            let Some(Reply::Failed(Failure::Unvouched { best })) = reply else {
+                panic!("{reply:?}")
+            };
+            assert!(best < world.saved());
+            world.run_us(2_000_000)?;
+            assert_eq!(world.status_of(alone)?.close_held_by, Some(CloseHold::Unvouched));
+        }
+        Ok(())
+    };
+    assert_script_catches("obey-with-no-mate", script);
+    assert_script_catches("trust-a-silent-witness", script);
+}
