@@ -3,11 +3,15 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::http::StatusCode;
+use futures_util::stream;
 use headwater_client::Error;
+use headwater_client::api::ErrorCode;
 use headwater_client::service::{BatchItem, Order, Scope, WalletService};
 use headwater_format::HeadId;
 use serde_json::{Value, json};
+use tokio::net::TcpSocket;
 use tokio::time::Instant;
 
 use crate::support::text;
@@ -56,24 +60,52 @@ async fn a_conflict_is_not_hidden_by_a_partner_that_is_down() {
     }
     let wallet = WalletService::new(&urls.join(","), "token", None, HeadId([0xab; 32])).unwrap();
     let error = wallet.report(&Order { id: "mine".into(), ..Order::default() }).await.unwrap_err();
-    assert_eq!(error.code(), Some(headwater_client::api::ErrorCode::Conflict));
+    assert_eq!(error.code(), Some(ErrorCode::Conflict));
+}
+
+/// Gives its URL, and if it has no `words`, the socket that keeps others from its port.
+fn wallet_that_says(words: Vec<String>) -> (String, Option<TcpSocket>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    let Some(last) = words.last().cloned() else { return (url, Some(socket)) };
+    let left = Arc::new(Mutex::new(words.into_iter()));
+    let next = move || async move {
+        let word = left.lock().unwrap().next().unwrap_or(last);
+        let error = Body::from(json!({ "error": { "code": word, "message": "" } }).to_string());
+        let report =
+            json!({ "id": "mine", "status": word, "final": word == "saved", "message": "" });
+        match &word[..] {
+            "lost" => (StatusCode::OK, Body::from_stream(stream::iter([Err::<String, _>("lost")]))),
+            "bad_gateway" => (StatusCode::BAD_GATEWAY, Body::empty()),
+            "pending" | "saved" => {
+                (StatusCode::OK, json!({ "payments": [report] }).to_string().into())
+            }
+            "insufficient_funds" => (StatusCode::CONFLICT, error),
+            "rate_limited" => (StatusCode::TOO_MANY_REQUESTS, error),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, error),
+        }
+    };
+    let router = axum::Router::new().fallback(next);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    (url, None)
 }
 
 #[tokio::test]
-async fn a_whole_batch_that_one_wallet_has_taken_is_not_called_refused() {
-    let batch = |status| {
-        let report =
-            json!({ "id": "mine", "status": status, "final": status == "saved", "message": "" });
-        (StatusCode::OK, json!({ "payments": [report] }).to_string())
-    };
-    let refusal = json!({ "error": { "code": "insufficient_funds", "message": "" } }).to_string();
-    let replies = Arc::new(Mutex::new(vec![(StatusCode::CONFLICT, refusal), batch("pending")]));
-    let next = move || async move { replies.lock().unwrap().pop().unwrap_or(batch("saved")) };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(next)).into_future());
-    let wallet = WalletService::new(&url, "token", None, HeadId([0xab; 32])).unwrap();
-    let orders = [Order { id: "mine".into(), ..Order::default() }];
-    let items = wallet.pay_whole(&orders, Instant::now() + Duration::from_secs(60)).await.unwrap();
-    assert!(matches!(&items[..], [BatchItem::Report(report)] if report.is_final));
+async fn a_whole_batch_is_refused_only_if_no_wallet_may_have_it() {
+    let cases = include_str!("../../clients/cases/whole-batches.json");
+    for case in serde_json::from_str::<Vec<Value>>(cases).unwrap() {
+        let wallets: Vec<_> = serde_json::from_value(case["wallets"].clone()).unwrap();
+        let (urls, _sockets): (Vec<_>, Vec<_>) = wallets.into_iter().map(wallet_that_says).unzip();
+        let wallet = WalletService::new(&urls.join(","), "token", None, HeadId([1; 32])).unwrap();
+        let orders = [Order { id: "mine".into(), ..Order::default() }];
+        let time = Duration::from_secs(if case["outcome"] == "unknown" { 1 } else { 60 });
+        let outcome = match wallet.pay_whole(&orders, Instant::now() + time).await.as_deref() {
+            Ok([BatchItem::Report(report)]) if report.is_final => "saved",
+            Err(Error::MayBeTaken { .. } | Error::Unreachable { .. }) => "unknown",
+            Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => "refused",
+            other => panic!("{}: {other:?}", case["name"]),
+        };
+        assert_eq!(outcome, case["outcome"], "{}", case["name"]);
+    }
 }

@@ -235,32 +235,3 @@ def test_nor_is_it_after_a_settlement_while_the_partner_is_silent(node: Serve) -
     assert WalletService(urls, "token", head=head).pay(order).status == "failed"
     urls[0] = node(wallet_in(head, "cancelled", True))
     assert WalletService(urls, "token").pay(order).status == "cancelled"
-
-
-def test_a_whole_batch_that_one_wallet_has_taken_is_not_called_refused(node: Serve) -> None:
-    def batch(status: str) -> bytes:
-        report = {"id": "a", "status": status, "final": status == "saved", "message": ""}
-        return reply(200, payments=[report])
-
-    replies = iter([batch("pending"), error(409, "insufficient_funds")])
-    wallet = WalletService(node(lambda _: next(replies, batch("saved"))), "token")
-    [report] = wallet.pay_all([Order(id="a", amount=1, to=ADDRESS)], 30, whole=True)
-    assert report.model_dump()["status"] == "saved"
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="known issue: a whole batch is called refused after a lost reply",
-)
-def test_nor_is_a_whole_batch_whose_first_reply_was_lost(node: Serve) -> None:
-    saved = reply(200, payments=[{"id": "a", "status": "saved", "final": True, "message": ""}])
-    # The first wallet reads the batch and dies. Its partner has the URL until it is back.
-    replies = iter([b"", error(409, "insufficient_funds")])
-    wallet = WalletService(node(lambda _: next(replies, saved)), "token")
-    try:
-        [report] = wallet.pay_all([Order(id="a", amount=1, to=ADDRESS)], whole=True)
-    except ApiError as refusal:
-        assert refusal.code == "insufficient_funds"
-        pytest.fail("it says that no id was taken, though the first wallet may pay them")
-    assert report.model_dump()["status"] == "saved"

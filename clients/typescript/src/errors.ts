@@ -4,6 +4,8 @@ export class HeadwaterError extends Error {
   override name = this.constructor.name;
   /** Whether the same request may work later. */
   readonly isTransient: boolean = false;
+  /** The server that was asked, if this is the error of one try. */
+  url?: string;
 }
 
 /** A value breaks a rule of the format. `rule` is its name in the test vectors. */
@@ -41,6 +43,11 @@ export class Unproven extends HeadwaterError {
 /** No usable reply came. The request may still have been carried out. */
 export class Unreachable extends HeadwaterError {
   override readonly isTransient = true;
+}
+
+/** No connection was made, so this try was not carried out. An earlier one may have been. */
+export class NotConnected extends Unreachable {
+  override name = "Unreachable";
 }
 
 /** The member's error reply. `code` is stable. */

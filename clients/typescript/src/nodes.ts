@@ -4,7 +4,7 @@ import http from "node:http";
 import https from "node:https";
 
 import { Connections } from "./connections.js";
-import { ApiError, HeadwaterError, Unreachable } from "./errors.js";
+import { ApiError, HeadwaterError, NotConnected, Unreachable } from "./errors.js";
 
 const FIRST_PATIENCE_MS = 250;
 /** A try that is given up must send all its bytes again, so a long request gets time for them. */
@@ -121,6 +121,7 @@ export class Nodes {
           return reply;
         } catch (error) {
           if (!(error instanceof HeadwaterError)) throw error;
+          error.url = url;
           sending.misses?.push(error);
           if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
           if (failure === late || rank(error) >= rank(failure)) failure = error;
@@ -156,6 +157,7 @@ export class Nodes {
     };
     const timer = setTimeout(abort, signal?.aborted ? 0 : timeoutMs);
     signal?.addEventListener("abort", abort);
+    const socket = { hasConnected: false };
     try {
       const headers = {
         authorization: `Bearer ${this.#token}`,
@@ -176,6 +178,10 @@ export class Nodes {
           reject(new Error("the connection was closed"));
         };
         open(url + target, options, resolve)
+          .on("socket", (it) => {
+            if (it.connecting) it.once("connect", () => (socket.hasConnected = true));
+            else socket.hasConnected = true;
+          })
           .on("error", reject)
           .on("close", closed)
           .end(body);
@@ -185,7 +191,9 @@ export class Nodes {
     } catch (error) {
       // In mid-reply, an abort shows as a broken connection.
       const cause: unknown = request.signal.aborted ? request.signal.reason : error;
-      throw new Unreachable(`no reply from ${url}`, { cause });
+      throw new (socket.hasConnected ? Unreachable : NotConnected)(`no reply from ${url}`, {
+        cause,
+      });
     } finally {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);

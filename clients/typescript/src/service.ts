@@ -15,7 +15,8 @@ import {
   SubAccounts,
   SubAccountToken,
 } from "./customers.js";
-import { ApiError, ensure, HeadwaterError } from "./errors.js";
+import { ensure, HeadwaterError } from "./errors.js";
+import { Holders, isUncovered } from "./holders.js";
 import { Amount, Count, fromJson, Hex32 } from "./json.js";
 import { Nodes } from "./nodes.js";
 import { OneHead } from "./one-head.js";
@@ -239,7 +240,8 @@ export class WalletService {
   /**
    * As `pay`, in batches. The results are in the same order.
    * With `whole` they go as one batch, of which the wallet takes all or none. It throws
-   * `insufficient_funds` if the account cannot cover them.
+   * `insufficient_funds` if the account cannot cover them, and no wallet may have taken a try of
+   * this call.
    */
   payAll(
     orders: readonly Order[],
@@ -248,6 +250,7 @@ export class WalletService {
   ): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
     const within = new OneHead(this.#nodes, this.#head);
+    const holders = new Holders(this.#nodes.areSeveral);
     const sendOpen = async (deadline: number) => {
       ensure(
         new Set(orders.map(({ id }) => id)).size === orders.length,
@@ -259,15 +262,18 @@ export class WalletService {
       for (let at = 0; at < left.length; at += size) {
         const payments = left.slice(at, at + size);
         const body = encoded({ payments, ...(whole && { whole }) });
-        const reply = await call(this.#nodes, BatchReport, ["batches"], {
-          head: within.head,
-          body,
-          isForIt: (it) =>
-            it.payments.length === payments.length &&
-            payments.every(({ id }, index) => it.payments[index]?.id === id),
-          waitMs: WAIT_MS,
-          deadline,
-        });
+        const reply = await holders.noting((misses) =>
+          call(this.#nodes, BatchReport, ["batches"], {
+            head: within.head,
+            body,
+            isForIt: (it) =>
+              it.payments.length === payments.length &&
+              payments.every(({ id }, index) => it.payments[index]?.id === id),
+            waitMs: WAIT_MS,
+            deadline,
+            misses,
+          }),
+        );
         for (const result of reply.payments) {
           results.set(
             result.id,
@@ -419,8 +425,7 @@ export class WalletService {
         this.#nodes.moveOn();
       } catch (error) {
         // The wallet that has taken a whole batch may come back, and pay it.
-        const isTaken =
-          last !== undefined && error instanceof ApiError && error.code === "insufficient_funds";
+        const isTaken = last !== undefined && isUncovered(error);
         const mayPass = isTaken || (error instanceof HeadwaterError && error.isTransient);
         if (!mayPass || (performance.now() >= deadline && last === undefined)) throw error;
       }

@@ -9,6 +9,12 @@ pub enum Error {
     Setup(String),
     #[error("no answer from {url} ({cause}): check the URL, and that the node is running")]
     Unreachable { url: String, cause: String },
+    /// For a whole batch. Do not pay its orders another way until their ids have ended.
+    #[error(
+        "the account does not cover the batch now, but {url} may have taken an earlier try: deposit \
+         and send it again, or cancel its ids"
+    )]
+    MayBeTaken { url: String },
     #[error("the stream broke ({0}): connect again, and resend what has no final answer")]
     StreamBroken(String),
     #[error("the reply is not from a Headwater node of this version ({0}): check the URL")]
@@ -28,7 +34,7 @@ impl Error {
 
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::StreamBroken(_))
+        matches!(self, Self::Unreachable { .. } | Self::MayBeTaken { .. } | Self::StreamBroken(_))
             || self.code().is_some_and(ErrorCode::is_transient)
     }
 }

@@ -2,6 +2,7 @@
 
 mod client;
 mod error;
+mod holders;
 mod journal;
 mod nodes;
 mod old_nodes;

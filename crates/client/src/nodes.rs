@@ -15,6 +15,7 @@ use reqwest::header::HeaderMap;
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout_at};
 
+use crate::holders::Holders;
 use crate::{Error, sizes};
 
 /// Stands for a node's URL until a request is sent.
@@ -113,7 +114,21 @@ impl Nodes {
                 None => Ok(reply),
             }
         };
-        self.exchange(request, read).await
+        self.exchange(request, read, None).await
+    }
+
+    /// The same for an order to a wallet. Every try is noted in `holders`.
+    pub async fn order<T>(
+        &self,
+        request: RequestBuilder,
+        parse: fn(&[u8]) -> Result<T, String>,
+        holders: &Holders,
+    ) -> Result<Fetched<T>, Error> {
+        let read = |node, response| async move {
+            let body = Node::read(&node, response, sizes::PAYMENTS).await?;
+            Ok(parse(&body).map_err(Error::BadReply)?)
+        };
+        self.exchange(request, read, Some(holders)).await.map_err(|it| holders.for_all_tries(it))
     }
 
     /// Sends one copy to one node. Of two, the slower could undo a later order.
@@ -161,7 +176,7 @@ impl Nodes {
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
             Ok((headers, accepted.map_err(|error| Node::broken(&node, error.into()))?))
         };
-        Ok(self.exchange(websocket::request(request), accept).await?.reply)
+        Ok(self.exchange(websocket::request(request), accept, None).await?.reply)
     }
 
     /// `read` takes a successful response.
@@ -169,6 +184,7 @@ impl Nodes {
         &self,
         request: RequestBuilder,
         read: impl Fn(Node, Response) -> F,
+        holders: Option<&Holders>,
     ) -> Result<Fetched<T>, Error> {
         let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
@@ -176,7 +192,11 @@ impl Nodes {
         let attempt = |endpoint| async move {
             let node = Node(endpoint);
             open.fetch_add(1, Relaxed);
-            let reply = read(node.clone(), node.send(request).await?).await;
+            let response = match holders {
+                Some(holders) => self.send_noted(&node, request, holders).await?,
+                None => node.send(request).await?,
+            };
+            let reply = read(node.clone(), response).await;
             if !matches!(reply, Err(Miss::Failed(_))) {
                 open.fetch_sub(1, Relaxed);
             }
@@ -190,16 +210,42 @@ impl Nodes {
             None => Err(Node(self.endpoints.first().await).unreachable("it took too long".into())),
         }
     }
+
+    async fn send_noted(
+        &self,
+        node: &Node,
+        request: &Request,
+        holders: &Holders,
+    ) -> Result<Response, Error> {
+        let server = node.0.to_string();
+        holders.note_try(server.clone());
+        let response = node.ask(request).await;
+        if response.as_ref().is_err_and(reqwest::Error::is_connect) {
+            holders.note_over(&server);
+        }
+        let response = node.if_successful(response).await;
+        if let Some(code) = response.as_ref().err().and_then(Error::code) {
+            holders.note_refusal(&server, code, self.are_several());
+        }
+        response
+    }
 }
 
 impl Node {
     async fn send(&self, draft: &Request) -> Result<Response, Error> {
+        self.if_successful(self.ask(draft).await).await
+    }
+
+    async fn ask(&self, draft: &Request) -> reqwest::Result<Response> {
         let url = self.0.url().join(&draft.url().as_str()[ANY_NODE.len()..]);
         let mut request = url.request(&self.0.http(), draft.method().clone());
         if let Some(body) = draft.try_clone().and_then(|mut it| it.body_mut().take()) {
             request = request.body(body);
         }
-        let response = self.0.send(request.headers(draft.headers().clone())).await;
+        self.0.send(request.headers(draft.headers().clone())).await
+    }
+
+    async fn if_successful(&self, response: reqwest::Result<Response>) -> Result<Response, Error> {
         let response = response.map_err(|error| self.broken(error.into()))?;
         let status = response.status();
         if status.as_u16() < 300 {

@@ -13,7 +13,8 @@ from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
 
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
-from .errors import ApiError, HeadwaterError, require
+from .errors import HeadwaterError, require
+from .holders import Holders, is_uncovered
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, VouchedAddress
 from .nodes import Nodes
 from .one_head import OneHead
@@ -263,18 +264,17 @@ class WalletService(Connected):
         """As `pay`, in batches. The results are in the same order.
 
         With `whole` they go as one batch, of which the wallet takes all or none. It raises
-        `insufficient_funds` if the account cannot cover them.
+        `insufficient_funds` if the account cannot cover them, and no wallet may have taken a try of
+        this call.
         """
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
         within = OneHead(self._nodes, self._head)
+        holders = Holders(self._nodes.are_several)
 
-        def send_open(deadline: float) -> bool:
-            left = [order for order in orders if whole or not _is_over(results.get(order.id))]
-            size = max(len(left), 1) if whole else _BATCH_ORDERS
-            for at in range(0, len(left), size):
-                batch = _Batch(payments=tuple(left[at : at + size]), whole=whole or None)
-                reply = call(
+        def send(batch: _Batch, deadline: float) -> _BatchReport:
+            with holders.noting() as misses:
+                return call(
                     self._nodes,
                     _BatchReport,
                     "/v1/batches",
@@ -283,7 +283,15 @@ class WalletService(Connected):
                     is_for_it=batch.is_answered_by,
                     head=within.head,
                     deadline=deadline,
+                    misses=misses,
                 )
+
+        def send_open(deadline: float) -> bool:
+            left = [order for order in orders if whole or not _is_over(results.get(order.id))]
+            size = max(len(left), 1) if whole else _BATCH_ORDERS
+            for at in range(0, len(left), size):
+                batch = _Batch(payments=tuple(left[at : at + size]), whole=whole or None)
+                reply = send(batch, deadline)
                 for result in reply.payments:
                     if isinstance(result, Report):
                         _note(within, result, deadline)
@@ -479,7 +487,7 @@ class WalletService(Connected):
                 self._nodes.move_on()
             except HeadwaterError as error:
                 # The wallet that has taken a whole batch may come back, and pay it.
-                may_pass = error.is_transient or (has_reports and _is_uncovered(error))
+                may_pass = error.is_transient or (has_reports and is_uncovered(error))
                 if not may_pass or (time.monotonic() >= deadline and not has_reports):
                     raise
             if has_reports and time.monotonic() >= deadline:
@@ -510,10 +518,6 @@ def _require_signed(secret: str, headers: Mapping[str, str], body: bytes) -> Non
     is_signed = any(hmac.compare_digest(expected, it.encode()) for it in signatures.split())
     require(is_signed, "BadSignature", "the wallet did not sign this request")
     require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
-
-
-def _is_uncovered(error: HeadwaterError) -> bool:
-    return isinstance(error, ApiError) and error.code == "insufficient_funds"
 
 
 def _lens(all_assets: bool, offers: bool) -> dict[str, str]:

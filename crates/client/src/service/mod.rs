@@ -22,6 +22,7 @@ pub use messages::*;
 pub use trades::*;
 
 use crate::client::{from_json, waiting};
+use crate::holders::Holders;
 use crate::{Client, Error, sizes};
 
 const WAIT: Duration = Duration::from_secs(2);
@@ -100,7 +101,8 @@ impl WalletService {
     }
 
     /// As one batch, of which the wallet takes all or none. It fails with
-    /// [`ErrorCode::InsufficientFunds`] if the account cannot cover it.
+    /// [`ErrorCode::InsufficientFunds`] if the account cannot cover it, and no wallet may have taken
+    /// a try of this call.
     pub async fn pay_whole(
         &self,
         orders: &[Order],
@@ -193,15 +195,18 @@ impl WalletService {
         deadline: Instant,
     ) -> Result<T, Error> {
         let (mut backoff, mut last) = (Backoff::new(LONGEST_PAUSE), None);
+        let (nodes, holders) = (&self.0.nodes, Holders::default());
         loop {
             let wait = WAIT.min(deadline.saturating_duration_since(Instant::now()));
             let wait_ms = wait.as_millis() as u64;
             let request = waiting(request(), Some(wait_ms)).query(&[("wait_ms", wait_ms)]);
-            // A wallet that was replaced or cut off still reports, and only its partner can pay.
-            let asking = self.0.page(request, sizes::PAYMENTS, from_json, &is_done);
-            let newest = match self.0.nodes.until(deadline, asking).await {
-                Ok(reply) if is_done(&reply) => return Ok(reply),
-                Ok(reply) => Ok(reply),
+            let newest = match nodes.until(deadline, nodes.order(request, from_json, &holders)).await {
+                Ok(it) if is_done(&it.reply) => return Ok(it.reply),
+                Ok(it) => {
+                    // A wallet that was replaced or cut off still reports, and only its partner can pay.
+                    nodes.leave(&it.from);
+                    Ok(it.reply)
+                }
                 Err(error) if error.is_transient() => last.ok_or(error),
                 // The wallet that has taken a whole batch may come back, and pay it.
                 Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {

@@ -185,8 +185,9 @@ async fn batch(
     let admitted = requests.iter().zip(&is_admitted).filter(|it| *it.1).map(|it| it.0.clone());
     let admitted: Vec<_> = admitted.collect();
     let replies = service.settle(&grant, &admitted, Instant::now() + wait).await?;
-    // As an error, so that a caller with the partner's URL turns to that.
-    if replies.contains(&Err(Refusal::StandingBy)) {
+    // As an error, so that a caller with the partner's URL turns to that. For a whole batch, that
+    // error would say that it was not taken.
+    if !whole && replies.contains(&Err(Refusal::StandingBy)) {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
     }
     let mut replies = replies.into_iter();
@@ -254,23 +255,16 @@ impl ServiceState {
         }
         let deadline = deadline.max(Instant::now() + WHOLE_PATIENCE);
         let refusal = loop {
-            match timeout_at(deadline, self.core.request_whole(creatable.clone(), rest)).await {
-                Ok(None) => return Err(stopping()),
-                Ok(Some(Ok(()))) => return Ok(()),
-                Ok(Some(Err(Refusal::CatchingUp))) if Instant::now() < deadline => {
-                    sleep(PAUSE).await
-                }
-                Ok(Some(Err(refusal))) => break refusal,
-                Err(_) => {
-                    let message = "the head does not show yet whether the batch is covered, and the \
-                                   wallet may still take it: send it again";
-                    return Err(Problem::new(ErrorCode::NotReady, message));
-                }
+            // The engine gives up in time. Leaving it early would let it take a batch after `not_ready`.
+            match self.core.request_whole(creatable.clone(), rest).await.ok_or_else(stopping)? {
+                Ok(()) => return Ok(()),
+                Err(Refusal::CatchingUp) if Instant::now() + PAUSE < deadline => sleep(PAUSE).await,
+                Err(refusal) => break refusal,
             }
         };
         if let Refusal::TooLittle { has } = refusal {
             let message =
-                format!("no id was taken, as an account has only {has} for its part of the batch");
+                format!("this request took no id, as an account has only {has} for its part of the batch");
             return Err(Problem::new(ErrorCode::InsufficientFunds, message));
         }
         if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {

@@ -1,0 +1,51 @@
+//! Which wallets may hold a whole batch. A refusal speaks only for the wallet that gives it.
+
+use std::sync::{Mutex, MutexGuard};
+
+use headwater_api::ErrorCode;
+
+use crate::Error;
+
+/// Of the tries of one call.
+#[derive(Default)]
+pub struct Holders {
+    /// The server of each try that is not known to be over.
+    servers: Mutex<Vec<String>>,
+}
+
+impl Holders {
+    pub fn note_try(&self, server: String) {
+        self.servers().push(server);
+    }
+
+    /// One try has had no effect.
+    pub fn note_over(&self, server: &str) {
+        let mut servers = self.servers();
+        if let Some(index) = servers.iter().position(|it| it == server) {
+            servers.swap_remove(index);
+        }
+    }
+
+    /// Unless there `are_several`, the server may be a balancer before both wallets of a pair.
+    pub fn note_refusal(&self, server: &str, code: ErrorCode, are_several: bool) {
+        if code == ErrorCode::InsufficientFunds && are_several {
+            self.servers().retain(|it| it != server);
+        } else if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy) {
+            self.note_over(server);
+        }
+    }
+
+    /// A batch's refusal stands only if no holder is left.
+    pub fn for_all_tries(&self, error: Error) -> Error {
+        match self.servers().first() {
+            Some(url) if error.code() == Some(ErrorCode::InsufficientFunds) => {
+                Error::MayBeTaken { url: url.clone() }
+            }
+            _ => error,
+        }
+    }
+
+    fn servers(&self) -> MutexGuard<'_, Vec<String>> {
+        self.servers.lock().expect("nothing panics under the lock")
+    }
+}
