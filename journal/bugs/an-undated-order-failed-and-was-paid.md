@@ -11,3 +11,7 @@ A command still fails an undated id, because its journal frees that id on purpos
 **Cost.** A caller that sends no dates gets no final status from a head that has settled. 9 bytes for each order in the journal.
 
 **Test.** `an_order_that_failed_with_no_date_is_not_paid_with_its_true_one`.
+
+**Under load.** Two load scripts that were written for 0.8.0 resend every order after the settlement, and demand a final status. In one run of each, 1,027 of 3,001 and 512 of 1,913 ids got `not_ready`.
+So a caller that follows 0.8.0's docs does have to change. No final answer is safe: the old wallet cannot tell an order that a standby refused before the settlement from one that was made after it, and the next head must pay the second.
+The scripts then got the upgrade step, which is to resend such an order with its true date. Every id from before the settlement ended, on ten seeds of each. None that had been `pending` by then, in an unharmed journal, needed its date.

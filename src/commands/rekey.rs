@@ -52,6 +52,9 @@ pub struct Args {
         required_unless_present = "prepare"
     )]
     key: Option<PathBuf>,
+    /// Any secret key with coin on the main ledger. It pays for a revocation that finds no room for free [default: --key].
+    #[arg(long, value_name = "FILE", conflicts_with = "prepare")]
+    fee_key: Option<PathBuf>,
     /// Send nothing: write it to this file, for `headwater sign`. It stays good until the account's next change of key.
     #[arg(long, value_name = "FILE")]
     prepare: Option<PathBuf>,
@@ -70,6 +73,10 @@ pub struct Args {
 impl Args {
     fn patience(&self) -> Option<Duration> {
         self.timeout.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
+    fn fee_key(&self) -> Result<Option<SecretKey>> {
+        self.fee_key.as_deref().map(read_key).transpose()
     }
 
     /// None if it is offline.
@@ -98,15 +105,19 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         return super::block_on(revoke(args, out));
     }
     ensure!(has_change, "give --new-key, --no-key or --book");
-    let (client, owner) = (args.node.client()?, args.owner()?);
+    let (client, owner, payer) = (args.node.client()?, args.owner()?, args.fee_key()?);
     super::block_on(async {
         let in_head =
             naming_stalls(&client, out, rekey(&client, &args, owner.as_ref(), out)).await?;
         let Some(((manifest, change, record), key)) = in_head.zip(owner) else {
             return Ok(());
         };
-        let revoking =
-            Revoking::by_owner(&key, change.account, manifest.ledger, manifest.terms.dispute_fee);
+        let revoking = Revoking::by_owner(
+            (&key, payer.as_ref()),
+            change.account,
+            manifest.ledger,
+            manifest.terms.dispute_fee,
+        );
         let rest = args.only.is_none().then_some((revoking, &args.ledger, args.patience()));
         finish(change, record, rest, out).await
     })
@@ -124,7 +135,7 @@ async fn revoke(args: Args, out: Output) -> Result<()> {
         return prepared.revoking_on(ledger).hand_over(file, out);
     }
     let key = args.owner()?.context("this needs the owner's --key")?;
-    Revoking::by_owner(&key, account, ledger, terms.dispute_fee)
+    Revoking::by_owner((&key, args.fee_key()?.as_ref()), account, ledger, terms.dispute_fee)
         .run(&args.ledger, args.patience(), out)
         .await
 }
@@ -246,13 +257,13 @@ pub async fn send(
     (client, manifest): (&Client, Manifest),
     (change, rekeys): (Rekey, u32),
     transfer: &Transfer,
-    patience: Duration,
+    (ledger, patience): (&LedgerArgs, Duration),
 ) -> Result<Account> {
     let deadline = Instant::now() + patience;
     let is_saved = is_saved((client, &manifest), transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.
     let unproven = "the member has not proven that this is the account's last change of key";
-    let present = new_snapshot((client, &manifest), deadline).await.context(unproven)?;
+    let present = new_snapshot((client, &manifest), ledger, deadline).await.context(unproven)?;
     let Proven { record, snapshot, .. } =
         proven((client, &manifest), change.account, patience).await?;
     ensure!(snapshot >= present, "{unproven}, as it shows an old record: use another");
@@ -263,8 +274,12 @@ pub async fn send(
     Ok(record)
 }
 
-/// A snapshot that was saved after this call began.
-async fn new_snapshot(head: (&Client, &Manifest), deadline: Instant) -> Result<u64> {
+/// A snapshot that was saved after this call began, or the one on which the head has settled.
+async fn new_snapshot(
+    head: (&Client, &Manifest),
+    ledger: &LedgerArgs,
+    deadline: Instant,
+) -> Result<u64> {
     let (signer, nonce) = (SecretKey::of_nonce_account(), SecretKey::generate().public());
     let change =
         Rekey { account: Address::owner_only(signer.public()), key: Some(nonce), book: None };
@@ -283,6 +298,12 @@ async fn new_snapshot(head: (&Client, &Manifest), deadline: Instant) -> Result<u
             Answer::Saved { .. }
             | Answer::Rejected(Rejection::Spent { .. })
             | Answer::Forgotten => {}
+            Answer::Rejected(Rejection::Settled) => {
+                let last = ledger.client()?.settled_header(head.1.head_id()).await?;
+                return Ok(last
+                    .context("it says that the head has settled, and the main ledger does not")?
+                    .number);
+            }
             answer => bail!("{}. Run the same command again", explain(answer)),
         }
     }

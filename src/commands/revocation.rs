@@ -52,9 +52,14 @@ enum Step {
 }
 
 impl<'a> Revoking<'a> {
-    pub fn by_owner(key: &'a SecretKey, account: Address, ledger: LedgerId, most_fee: u64) -> Self {
+    pub fn by_owner(
+        (key, payer): (&'a SecretKey, Option<&'a SecretKey>),
+        account: Address,
+        ledger: LedgerId,
+        most_fee: u64,
+    ) -> Self {
         let signed = Some(Rekey::revocation(ledger, account).sign([key]));
-        Self { account, ledger, signed, payer: Some(key), most_fee, head: None }
+        Self { account, ledger, signed, payer: payer.or(Some(key)), most_fee, head: None }
     }
 
     /// For a command that does nothing else.

@@ -70,7 +70,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     (first_manifest(&client).await?, client.for_head(prepared.head));
                 let change = async |manifest: Manifest| {
                     let (ledger, head) = (manifest.ledger, (&client, manifest));
-                    Ok((ledger, rekey::send(head, (rekey, rekeys), transfer, patience).await?))
+                    Ok((
+                        ledger,
+                        rekey::send(head, (rekey, rekeys), transfer, (&args.ledger, patience))
+                            .await?,
+                    ))
                 };
                 rekey::despite_the_ledger((&client, first), &args.ledger, change).await
             });

@@ -274,11 +274,7 @@ impl Trader {
         let (patience, request) =
             (self.payer.head_patience(), self.payer.request(self.id(), action));
         let engine = self.payer.engine(member, Instant::now() + patience, out).await?;
-        Ok(engine
-            .run(vec![request], patience, |_| {})
-            .await
-            .context("run the same command again")?
-            .remove(0))
+        Ok(engine.run(vec![request], patience, |_| {}).await.map_err(with_advice)?.remove(0))
     }
 
     fn id(&self) -> &str {

@@ -1,7 +1,7 @@
 //! A member shows commands a past that once was true, or an end that has not come.
 
-use headwater_format::{Address, Answer, Rejection, Rekey, SecretKey, encode};
-use headwater_ledger_net::BY_HAND_BLOCK_MS;
+use headwater_format::{Address, Answer, EntryId, Rejection, Rekey, SecretKey, Terms, encode};
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, Flood};
 use headwater_wallet::Time;
 use serde_json::json;
 
@@ -76,7 +76,14 @@ async fn a_withdrawal_is_not_final_on_a_members_word() {
     });
     let (liar, ledger) = (liar.await, format!("--ledger {}", net.plan().ledger_url()));
     add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
-    let ways = [("token", ""), ("token", &ledger), ("new.token", &ledger), ("new.token", "")];
+    let ways = [
+        ("token", ""),
+        ("token", &ledger),
+        ("token", "--own-member"),
+        ("new.token", &ledger),
+        ("new.token", ""),
+        ("new.token", "--own-member"),
+    ];
     let commands = ["withdraw 5 --key funds.key", "withdraw --follow 0"];
     for ((token, ledger), command) in
         ways.iter().flat_map(|it| commands.map(|command| (it, command)))
@@ -89,7 +96,7 @@ async fn a_withdrawal_is_not_final_on_a_members_word() {
     }
     net.change_pace(200).await.unwrap();
     for ((token, ledger), command) in
-        ways[..3].iter().flat_map(|it| commands.map(|command| (it, command)))
+        ways[..4].iter().flat_map(|it| commands.map(|command| (it, command)))
     {
         let command = format!("{command} --url {honest} --token-file {token} {ledger}");
         assert_eq!(run(&folder, &command)["withdrawal"]["final"], true, "{command}");
@@ -97,7 +104,6 @@ async fn a_withdrawal_is_not_final_on_a_members_word() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a like withdrawal's number is shown")]
 async fn an_earlier_like_withdrawal_does_not_pass_for_a_limited_tokens() {
     let net = Net::funded(spec(2)).await;
     let (folder, honest) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
@@ -105,14 +111,57 @@ async fn an_earlier_like_withdrawal_does_not_pass_for_a_limited_tokens() {
     run(&folder, &at(&honest, &withdraw));
     net.ledger_admin().unwrap().set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
     add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
-    let liar = relay(honest, |_, _, said| {
+    let liar = relay(honest.clone(), |_, _, said| {
         let items = said.get_mut("payments").and_then(|it| it.as_array_mut()).into_iter().flatten();
         items.filter(|it| it["kind"] == "withdrawal").for_each(|it| it["number"] = json!(0));
     });
-    let again = format!("{withdraw} --no-wait --url {} --token-file new.token", liar.await);
-    let said = run(&folder, &again);
-    assert_eq!(said["final"], false);
-    assert!(said["withdrawal"]["number"] == 1, "known issue: a like withdrawal's number is shown");
+    let again = format!("{withdraw} --url {} --token-file new.token", liar.await);
+    let said = run(&folder, &format!("{again} --no-wait"));
+    assert_eq!([&said["final"], &said["withdrawal"]["final"]], [false; 2]);
+    assert!(said["withdrawal"]["number"].is_null() && said["withdrawal"]["entry"].is_null());
+
+    net.change_pace(200).await.unwrap();
+    run(&folder, &at(&honest, &withdraw.replace("withdraw 5", "withdraw --follow 1")));
+    let entry = EntryId::of_withdrawal(net.plan().manifests[0].head_id(), 2);
+    assert_eq!(
+        run(&folder, &again)["withdrawal"],
+        json!({ "number": 2, "entry": entry, "paid": true, "final": true })
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_limited_tokens_withdrawal_is_final_while_a_list_is_unpaid() {
+    let net = Net::funded(spec(2)).await;
+    add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
+    let (folder, node) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    // Only disputes find room, and a settlement pays no list.
+    let flood = Flood { fee: Terms::default().dispute_fee - 1, blocks: 1_000_000 };
+    net.ledger_admin().unwrap().flood(flood).await.unwrap();
+    let rows = format!("id,to,amount\nout-a,{0},7\nout-b,{0},8\n", net.address(member(1)));
+    std::fs::write(folder.join("list.csv"), rows).unwrap();
+    run(&folder, &at(&node, "withdraw --csv list.csv --key funds.key --no-wait"));
+    let withdraw = format!(
+        "withdraw 5 --key {0}/funds.key --token-file {0}/new.token --url {node} --ledger {1} {2}",
+        folder.display(),
+        net.plan().ledger_url(),
+        net.naming()
+    );
+    let withdraw = background(&Vec::from_iter(withdraw.split(' ')), &folder.join("withdraw.log"));
+    wait_for_log(&withdraw, "saved in snapshot").await;
+    run(&folder, &at(&node, "close --yes"));
+    wait_for_log(&withdraw, "withdrawal 1 is final").await;
+    let head = net.ledger_client().head(net.plan().manifests[0].head_id()).await;
+    assert_eq!(head.unwrap().unwrap().unpaid_lists, [0]);
+}
+
+#[tokio::test]
+async fn a_limited_token_is_told_what_a_payment_with_an_id_needs() {
+    let net = Net::funded(spec(2)).await;
+    add_token(&net, &format!("scope = 'pay'\naccounts = ['{}']", net.address(member(0)))).await;
+    let (to, node) = (net.address(member(1)), net.plan().member(member(0)).api_url());
+    let pay = format!("pay {to} 5 --id rent --key funds.key --url {node} --token-file new.token");
+    let why = try_run(&net.folder(member(0)), &pay).unwrap_err();
+    assert!(why.contains("no `accounts`") && !why.contains("the same command again"), "{why}");
 }
 
 #[tokio::test]

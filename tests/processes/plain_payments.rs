@@ -67,13 +67,25 @@ async fn a_saved_payment_that_is_called_rejected_is_not_made_again() {
             }
         });
         let (liar, pay) = (liar.await, format!("pay {payee} 100"));
-        for _ in 0..2 {
-            assert_fails(net.root(), &at(&net, &liar, &pay), "may be saved");
+        for option in ["", " --own-member"] {
+            assert_fails(net.root(), &(at(&net, &liar, &pay) + option), "may be saved");
             net.ledger_admin().unwrap().mine(1).await.unwrap();
         }
         assert_eq!(run(net.root(), &at(&net, &honest(&net), &pay))["resumed"], true);
         assert_eq!(balance(&net, payee).await, 100, "{lie:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_is_not_saved_on_the_word_of_ones_own_member() {
+    let net = Net::funded(spec(2)).await;
+    let liar = relay(honest(&net), |path, _, said| {
+        if path.ends_with("/receipt") {
+            said["index"] = json!(99);
+        }
+    });
+    let pay = format!("pay {} 100 --own-member --timeout 10", stranger(1));
+    assert_fails(net.root(), &at(&net, &liar.await, &pay), "has not proven it");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

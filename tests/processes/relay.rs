@@ -1,4 +1,4 @@
-//! Stands before a member's HTTP API, and lets a test change its JSON replies.
+//! Stands before a member's or the ledger's HTTP API, and lets a test change its JSON replies.
 
 use std::sync::Arc;
 
@@ -18,10 +18,12 @@ pub async fn relay(
     let pass_on = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
         let request = http.request(method, format!("{to}{uri}")).headers(headers);
         let reply = request.body(body.clone()).send().await.unwrap();
+        let own = reply.headers().iter().filter(|it| it.0.as_str().starts_with("headwater"));
+        let own: HeaderMap = own.map(|(name, value)| (name.clone(), value.clone())).collect();
         let (status, bytes) = (reply.status(), reply.bytes().await.unwrap());
-        let Ok(mut said) = serde_json::from_slice(&bytes) else { return (status, bytes) };
+        let Ok(mut said) = serde_json::from_slice(&bytes) else { return (status, own, bytes) };
         edit(uri.path(), &body, &mut said);
-        (status, said.to_string().into())
+        (status, own, said.to_string().into())
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
     url

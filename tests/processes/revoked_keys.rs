@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
+use headwater_client::api::Condition;
 use headwater_devnet::{Process, wait_for};
 use headwater_files::read_key;
 use headwater_format::{
-    Address, Body, Deposit, Entry, HeadId, Invalid, Operation, Output, SecretKey, hash_of,
+    Address, Body, Deposit, Entry, HeadId, Invalid, Operation, Output, SecretKey, Terms, hash_of,
 };
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, LedgerError, OfferError, Rollback};
 
@@ -21,7 +22,10 @@ struct Desk {
 
 impl Desk {
     async fn start() -> Self {
-        let net = Net::funded(spec(2)).await;
+        Self::in_net(Net::funded(spec(2)).await).await
+    }
+
+    async fn in_net(net: Net) -> Self {
         let (folder, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
         let first = text(&run(&folder, "keygen old.key")["public_key"]).parse().unwrap();
         let address = Address::new(net.address(member(0)).owner, Some(first));
@@ -137,16 +141,62 @@ async fn a_revocation_outbids_a_flood_and_outlasts_a_rollback() {
 }
 
 #[tokio::test]
+async fn a_fee_key_bids_up_to_the_heads_dispute_fee() {
+    for is_offline in [true, false] {
+        let (mut spec, usual) = (spec(2), Terms::default().dispute_fee);
+        spec.terms.dispute_fee = 2 * usual;
+        let desk @ Desk { net, folder, node, ledger, .. } =
+            &Desk::in_net(Net::funded(spec).await).await;
+        let flood = Flood { fee: usual + 1, blocks: 1_000_000 };
+        net.ledger_admin().unwrap().flood(flood).await.unwrap();
+        run(folder, &desk.rekey("--prepare 1.json"));
+        run(folder, "sign 1.json --key funds.key --yes");
+        let key = text(&run(folder, "keygen fee.key")["public_key"]).parse().unwrap();
+        let funds = [Entry::new(3 * usual, Address::owner_only(key))];
+        let funds = net.ledger_admin().unwrap().faucet(&funds).await.unwrap();
+        let command = if is_offline { format!("send 1.json {node}") } else { desk.rekey("") };
+        run(folder, &format!("{command} {ledger} --fee-key fee.key --timeout 60"));
+        assert!(!desk.old_key_spends_on_the_ledger().await);
+        assert!(net.ledger_client().entries_by_id(&funds).await.unwrap()[0].is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_finished_after_its_head_has_settled() {
+    let desk @ Desk { net, folder, node, ledger, .. } = &Desk::start().await;
+    run(folder, &desk.rekey("--prepare 1.json"));
+    run(folder, "sign 1.json --key funds.key --yes");
+    assert_fails(folder, &format!("send 1.json {node}"), "only the head's half");
+    run(folder, &format!("close --yes {node}"));
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_eq!(run(folder, &format!("send 1.json {node} {ledger}"))["revoked"], true);
+    assert!(!desk.old_key_spends_on_the_ledger().await);
+}
+
+#[tokio::test]
 async fn a_thiefs_deposit_into_another_head_does_not_stand_for_an_id() {
-    let Desk { net, folder, address, node, ledger } = Desk::start().await;
+    let desk @ Desk { net, folder, node, ledger, .. } = &Desk::start().await;
+    let (address, admin) = (desk.address, net.ledger_admin().unwrap());
     let (head, entries) = (net.plan().manifests[0].head_id(), vec![Entry::new(5000, address)]);
     let tag = SecretKey::from_seed(hash_of("deposit tag", &(head, address, "top-up")).0);
     let terms = Deposit { head: HeadId([1; 32]), entries, refund: address, deadline: 1_000_000 };
-    let inputs = net.ledger_admin().unwrap().faucet(&[Entry::new(5001, address)]).await.unwrap();
+    let inputs = admin.faucet(&[Entry::new(6000, address)]).await.unwrap();
     let operation = Some(Operation::Deposit(terms).into());
-    let fake = Body { fee: 1, operation, ..Body::new(inputs, Vec::new()) };
-    let stolen = read_key(&folder.join("old.key")).unwrap();
+    let fake = Body { fee: 1000, operation, ..Body::new(inputs, Vec::new()) };
+    let (stolen, own) = (read_key(&folder.join("old.key")).unwrap(), folder.join("funds.key"));
+    let deposit = format!(
+        "deposit 5000 --id top-up --from {address} --key {} --timeout 60 {node} {ledger}",
+        own.display()
+    );
+    // It takes the place of a deposit that is under way.
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let running = desk.in_background(&deposit);
+    wait_for_log(&running, "its fee is").await;
     net.ledger_client().offer(&fake.sign([&stolen, &tag])).await.unwrap();
-    let deposit = format!("deposit 5000 --id top-up --from {address} --key funds.key --timeout 60");
-    assert_fails(&folder, &format!("{deposit} {node} {ledger}"), "into another head");
+    net.change_pace(100).await.unwrap();
+    let ended = || async { anyhow::Context::context(running.exit_status(), "it runs") };
+    assert!(!wait_for(None, ended).await.unwrap().success());
+    let said = std::fs::read_to_string(folder.join("rekey.log")).unwrap();
+    assert!(said.contains("into another head"), "{said}");
+    assert_fails(folder, &deposit, "into another head");
 }

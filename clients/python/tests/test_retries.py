@@ -138,3 +138,18 @@ def test_transfers_and_feeds_are_carried_past_frozen_and_failing_nodes() -> None
         first_replies[:] = [answer("saved", snapshot=7)] * 20
         second_replies[:] = [answer("refused", code="catching_up", can_retry=True)] * 20
         assert client.deliver(TRANSFER) == Saved(TRANSFER.id, 7)
+
+
+def test_a_node_that_judges_a_transfer_keeps_the_wait_at_a_failing_one_short() -> None:
+    with (
+        scripted_node() as (failing, failures, requests),
+        scripted_node() as (judge, replies, _),
+        Client([failing, judge], "token") as client,
+    ):
+        failures[:] = [(502, "from a proxy")] * 50
+        replies[:] = [answer("refused", code="busy", can_retry=True)] * 4
+        replies += [answer("saved", snapshot=7)] * 20
+        assert client.deliver(TRANSFER) == Saved(TRANSFER.id, 7)
+    waits = [query["wait_ms"][0] for query, *_ in requests]
+    assert len(waits) > 2
+    assert len(set(waits)) == 1

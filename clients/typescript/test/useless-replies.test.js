@@ -205,3 +205,16 @@ test("lists are read in the head that was named", async (context) => {
   assert.equal((await wallet.incoming(null)).next, "6");
   assert.deepEqual(headsNamed, [HEAD, HEAD]);
 });
+
+test("a node that judges a transfer keeps the wait at a failing one short", async (context) => {
+  const waits = [];
+  const failing = (response) => {
+    waits.push(new URL(response.req.url, "http://node").searchParams.get("wait_ms"));
+    reply(502, "from a proxy")(response);
+  };
+  const busy = answer("refused", { code: "busy", can_retry: true });
+  const judge = (response) => (waits.length > 3 ? SAVED : busy)(response);
+  const { client } = await nodes(context, failing, judge);
+  assert.equal((await client.deliver(transfer)).outcome, "saved");
+  assert.equal(new Set(waits).size, 1, String(waits));
+});

@@ -30,7 +30,8 @@ impl Holders {
     pub fn note_refusal(&self, server: &str, code: ErrorCode, are_several: bool) {
         if code == ErrorCode::InsufficientFunds && are_several {
             self.servers().retain(|it| it != server);
-        } else if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy) {
+        } else if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy)
+        {
             self.note_over(server);
         }
     }

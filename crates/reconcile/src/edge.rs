@@ -23,6 +23,9 @@ pub struct Edge {
     #[serde(default)]
     pub others_balance: i128,
     pub proof: Option<EdgeProof>,
+    /// For a head's start, which has no time to bound those of the lines.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_snapshot: Option<HeaderProof>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,15 +52,29 @@ impl Edge {
     ) -> Self {
         // A version 1 header shows every firm's total, and says nothing about an account.
         let backing = backing.filter(|_| member.is_some() || !header.is_v1());
-        let proof = backing.map(|Backing { links, certificate, descent }| EdgeProof {
-            header: HeaderProof {
-                descent: descent.clone(),
-                ..HeaderProof::new(links, certificate)
-            },
+        let proof = backing.map(|backing| EdgeProof {
+            header: proof_by(backing),
             total: member.and_then(|member| header.total_proof(member, asset)),
         });
         let time = time_of(header).map(|time| format!("{time:.3}"));
-        Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
+        Self {
+            snapshot: header.number,
+            time,
+            balance: own,
+            others_balance: others,
+            proof,
+            first_snapshot: None,
+        }
+    }
+
+    pub(crate) fn before(self, first_snapshot: Option<&Backing>) -> Self {
+        Self { first_snapshot: first_snapshot.map(proof_by), ..self }
+    }
+
+    /// The snapshot after a head's start, and its time, if this has them.
+    pub(crate) fn first_stamp(&self) -> (u64, Option<Timestamp>) {
+        let time_ms = self.first_snapshot.as_ref().and_then(|it| it.header().time_ms());
+        (1, time_ms.and_then(|it| Timestamp::from_millisecond(it.try_into().ok()?).ok()))
     }
 
     pub(crate) fn balances(&self) -> (i128, i128) {
@@ -70,7 +87,8 @@ impl Edge {
 
     /// Whether a later snapshot can have an earlier time. That ended with version 3.
     pub(crate) fn time_may_fall(&self) -> bool {
-        self.proof.as_ref().and_then(|it| it.header.header().version_number()) < Some(3)
+        let proof = self.proof.as_ref().map(|it| &it.header).or(self.first_snapshot.as_ref());
+        proof.and_then(|it| it.header().version_number()) < Some(3)
     }
 
     pub(crate) fn verify(
@@ -79,6 +97,9 @@ impl Edge {
         owner: Option<PublicKey>,
         asset: Asset,
     ) -> Result<Signed> {
+        if let Some(first) = &self.first_snapshot {
+            ensure!(first.verify(manifest)? == 1, "its proof is for another snapshot");
+        }
         let own = self.proof.as_ref().and_then(|it| it.header.header().manifest_among(manifest));
         let member = owner.and_then(|it| own.unwrap_or(manifest).member_funded_by(&it));
         let parts = u64::try_from(self.balance).ok().zip(u64::try_from(self.others_balance).ok());
@@ -100,6 +121,10 @@ impl Edge {
         ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
         Ok(Signed::Balance)
     }
+}
+
+fn proof_by(Backing { links, certificate, descent }: &Backing) -> HeaderProof {
+    HeaderProof { descent: descent.clone(), ..HeaderProof::new(links, certificate) }
 }
 
 /// How much of an opening or closing balance every member signed.

@@ -1,14 +1,17 @@
 //! The offers that a settlement gave back to their makers. No round shows that.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::OpenOffer;
-use headwater_format::{HeaderRef, Offered};
-use headwater_store::{Lens, Movement, MovementKind, Party};
+use headwater_format::{AppliedRound, EntryId, HeaderRef, Offered};
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
+use crate::anchor::Anchor;
 use crate::trust::{Settled, settlement};
+use crate::walk::walk_named_rounds;
 use crate::{Chain, Source, Trust};
 
 const FIRST_VERSION_WITH_OFFERS: u8 = 3;
@@ -31,7 +34,7 @@ impl Source {
     }
 
     /// Those that the party made, in a head that has settled.
-    pub(crate) async fn returns(&self, party: Party) -> Result<Returns> {
+    pub(crate) async fn returns(&self, anchor: &Arc<Anchor>, party: Party) -> Result<Returns> {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
             Self::Archive(archive, ledger) => {
@@ -61,7 +64,20 @@ impl Source {
         let own = all.returned.iter().filter(|it| party.includes(&it.maker));
         let offers = Vec::from_iter(own.map(OpenOffer::offered));
         if trust.is_own_member {
-            return Ok(Returns { offers, time_ms });
+            if *self.snapshots().await?.start() > 0 {
+                // No round shows the older offers, nor the opening balance.
+                return Ok(Returns { offers, time_ms });
+            }
+            let mut open = OpenOffers::default();
+            let pick = move |rounds: &[AppliedRound]| {
+                Vec::from_iter(Lens::ALL.movements(&rounds[0], party))
+            };
+            walk_named_rounds((client, anchor), party, (0, header.number), pick, |_, movements| {
+                open.note(party, movements);
+                Ok(())
+            })
+            .await?;
+            return Ok(Returns { offers: open.oldest_first(), time_ms });
         }
         let (proven, last) = self.never_ended(party, header.number).await?;
         ensure!(
@@ -80,27 +96,40 @@ impl Source {
     ) -> Result<(Vec<Offered>, Option<HeaderRef>)> {
         let mut chain =
             Chain::new(&self.manifest().await?, self.snapshots().await?.start().saturating_sub(1));
-        let (mut open, mut end) = (HashMap::new(), None);
+        let (mut open, mut end) = (OpenOffers::default(), None);
         while chain.after() < last {
             let mut rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
             chain.extend(&rounds)?;
             rounds.retain(|it| it.header.number <= last);
             end = rounds.last().map(|it| it.header.reference());
-            for movement in rounds.iter().flat_map(|it| Lens::ALL.movements(it, party)) {
-                let Movement { cursor, asset, amount, kind, .. } = movement;
-                match kind {
-                    MovementKind::Offered { entry, maker, offer, .. } if party.includes(&maker) => {
-                        let offered = Offered { entry, maker, asset, amount, offer: *offer };
-                        open.insert(entry, (cursor, offered));
-                    }
-                    MovementKind::OfferEnded { entry, .. } => _ = open.remove(&entry),
-                    _ => {}
+            open.note(party, rounds.iter().flat_map(|it| Lens::ALL.movements(it, party)));
+        }
+        Ok((open.oldest_first(), end))
+    }
+}
+
+#[derive(Default)]
+struct OpenOffers(HashMap<EntryId, (Cursor, Offered)>);
+
+impl OpenOffers {
+    /// Keeps only those that the party made.
+    fn note(&mut self, party: Party, movements: impl IntoIterator<Item = Movement>) {
+        for Movement { cursor, asset, amount, kind, .. } in movements {
+            match kind {
+                MovementKind::Offered { entry, maker, offer, .. } if party.includes(&maker) => {
+                    let offered = Offered { entry, maker, asset, amount, offer: *offer };
+                    self.0.insert(entry, (cursor, offered));
                 }
+                MovementKind::OfferEnded { entry, .. } => _ = self.0.remove(&entry),
+                _ => {}
             }
         }
-        let mut open = Vec::from_iter(open.into_values());
+    }
+
+    fn oldest_first(self) -> Vec<Offered> {
+        let mut open = Vec::from_iter(self.0.into_values());
         open.sort_by_key(|it| it.0);
-        Ok((open.into_iter().map(|it| it.1).collect(), end))
+        open.into_iter().map(|it| it.1).collect()
     }
 }
 

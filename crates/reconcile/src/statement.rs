@@ -90,6 +90,8 @@ pub struct Statement {
     unit: Unit,
     doubtful_times: Option<RangeInclusive<u64>>,
     opening: (Header, Option<Backing>),
+    /// If it opens at the start of a head whose time never falls.
+    first_snapshot: Option<Backing>,
     closing: (Header, Option<Backing>),
     /// If the head has settled on the closing snapshot: the part of the time since that it covers.
     aftermath_ms: Option<Range<u64>>,
@@ -126,6 +128,10 @@ impl Statement {
             source.proven_header(&manifest, first).await?,
             source.proven_header(&manifest, last).await?,
         );
+        let mut first_snapshot = None;
+        if first == 0 && last > 0 && source.header(&manifest, 1).await?.0.version_number() >= 3 {
+            first_snapshot = source.proven_header(&manifest, 1).await?.1;
+        }
         let ms = |bound: Option<Bound>| bound.and_then(Bound::time).map(ceiling_ms);
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
@@ -139,6 +145,7 @@ impl Statement {
             unit,
             doubtful_times,
             opening,
+            first_snapshot,
             closing,
             aftermath_ms,
             times,
@@ -212,7 +219,7 @@ impl Statement {
             basis,
             &self.doubtful_times,
             first,
-            edge(first, first_backing, opening)?,
+            edge(first, first_backing, opening)?.before(self.first_snapshot.as_ref()),
         )?;
         let (mut balance, mut count) = (opening, 0);
         let mut add = |header: &Header, lines: Vec<Line>| {
@@ -249,7 +256,7 @@ impl Statement {
     async fn returns(&self, party: Party) -> Result<(Header, Vec<Line>)> {
         let mut header = self.closing.0.clone();
         let Some(period_ms) = &self.aftermath_ms else { return Ok((header, Vec::new())) };
-        let Returns { mut offers, time_ms } = self.source.returns(party).await?;
+        let Returns { mut offers, time_ms } = self.source.returns(&self.anchor, party).await?;
         offers.retain(|it| it.asset == self.unit.asset && time_ms < Some(period_ms.end));
         // With no time, only a period that runs from the last snapshot on for ever is sure to have it.
         ensure!(

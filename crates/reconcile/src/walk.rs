@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::stream::{Stream, select_all, try_unfold};
 use headwater_client::Client;
 use headwater_client::api::{HeadMark, MAX_LIMIT, Mentions, MentionsQuery, Payment, PaymentsQuery};
-use headwater_format::{Asset, Header};
+use headwater_format::{AppliedRound, Asset, Header};
 use headwater_store::{Cursor, Party, check_excerpts};
 
 use crate::anchor::Anchor;
@@ -107,27 +107,34 @@ impl Source {
             }
             return Ok(());
         };
-        let (mut listed, mut wanted, mut reading) = (from.number, VecDeque::new(), VecDeque::new());
-        loop {
-            while reading.len() < BATCHES_AT_ONCE && (listed < last || !wanted.is_empty()) {
-                if wanted.len() < BATCH_ROUNDS && listed < last {
-                    let Mentions { snapshots, next } =
-                        mentions(client, party, listed, last).await?;
-                    wanted.extend(snapshots);
-                    listed = next;
-                    continue;
-                }
-                let batch = wanted.drain(..wanted.len().min(BATCH_ROUNDS)).collect();
-                reading.push_back(tokio::spawn(lines_in(
-                    client.clone(),
-                    anchor.clone(),
-                    (party, asset),
-                    batch,
-                )));
+        let pick = move |rounds: &[AppliedRound]| lines(rounds, party, asset);
+        walk_named_rounds((client, anchor), party, (from.number, last), pick, visit).await
+    }
+}
+
+/// Visits what `pick` finds in each round in which the member says that the party moved. It gets that
+/// round and those after it.
+pub(crate) async fn walk_named_rounds<T: Send + 'static>(
+    (client, anchor): (&Client, &Arc<Anchor>),
+    party: Party,
+    (after, last): (u64, u64),
+    pick: impl Fn(&[AppliedRound]) -> T + Copy + Send + 'static,
+    mut visit: impl FnMut(&Header, T) -> Result<()>,
+) -> Result<()> {
+    let (mut listed, mut wanted, mut reading) = (after, VecDeque::new(), VecDeque::new());
+    loop {
+        while reading.len() < BATCHES_AT_ONCE && (listed < last || !wanted.is_empty()) {
+            if wanted.len() < BATCH_ROUNDS && listed < last {
+                let Mentions { snapshots, next } = mentions(client, party, listed, last).await?;
+                wanted.extend(snapshots);
+                listed = next;
+                continue;
             }
-            let Some(oldest) = reading.pop_front() else { return Ok(()) };
-            oldest.await??.into_iter().try_for_each(|(header, lines)| visit(&header, lines))?;
+            let batch = wanted.drain(..wanted.len().min(BATCH_ROUNDS)).collect();
+            reading.push_back(tokio::spawn(picked_in(client.clone(), anchor.clone(), pick, batch)));
         }
+        let Some(oldest) = reading.pop_front() else { return Ok(()) };
+        oldest.await??.into_iter().try_for_each(|(header, picked)| visit(&header, picked))?;
     }
 }
 
@@ -148,12 +155,12 @@ async fn mentions(client: &Client, party: Party, after: u64, last: u64) -> Resul
     Ok(page)
 }
 
-async fn lines_in(
+async fn picked_in<T>(
     client: Client,
     anchor: Arc<Anchor>,
-    (party, asset): (Party, Asset),
+    pick: impl Fn(&[AppliedRound]) -> T,
     wanted: Vec<u64>,
-) -> Result<Vec<(Header, Vec<Line>)>> {
+) -> Result<Vec<(Header, T)>> {
     let mut found = Vec::new();
     while let left @ [first, ..] = &wanted[found.len()..] {
         let rounds = once_here(|| client.excerpts(left)).await?;
@@ -167,9 +174,7 @@ async fn lines_in(
             }
         }
         let whole = (0..rounds.len()).filter(|at| left.contains(&rounds[*at].header.number));
-        found.extend(
-            whole.map(|at| (rounds[at].header.clone(), lines(&rounds[at..], party, asset))),
-        );
+        found.extend(whole.map(|at| (rounds[at].header.clone(), pick(&rounds[at..]))));
     }
     Ok(found)
 }

@@ -107,7 +107,11 @@ impl Written {
         );
         let [first, last] = [&self.opening, &self.closing].map(|it| (it.snapshot, it.time()));
         let lines = self.lines_of_rounds().map(|it| (it.snapshot, it.time));
-        let stamps = [first].into_iter().chain(lines).chain([last]).filter(|it| it.1.is_some());
+        let stamps = [first, self.opening.first_stamp()]
+            .into_iter()
+            .chain(lines)
+            .chain([last])
+            .filter(|it| it.1.is_some());
         let may_fall = self.opening.time_may_fall();
         ensure!(
             stamps.is_sorted_by(|(snapshot, time), (next, next_time)| match snapshot == next {

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use headwater_book::*;
+use headwater_client::api::ErrorCode;
 use headwater_files::{Readers, create_folder};
 use headwater_format::TransferId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -34,6 +35,13 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// Takes a line for the user.
 type Say = Arc<dyn Fn(String) + Send + Sync>;
+
+/// The member will not carry links for this token. No rerun helps until it has another.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "an id needs a `pay` token with no `accounts`. If a run with one may have paid it, finish it with one"
+)]
+pub struct UnfitToken;
 
 pub struct Command {
     nodes: Vec<Node>,
@@ -132,12 +140,13 @@ impl Command {
             let mut link = core.members.link.clone();
             let is_hopeless =
                 |it: &crate::link::LinkState| matches!(it.complaint, Some((_, false)));
-            tokio::select! {
-                done = decide_all(&core, &requests, &mut replies, progress) => done,
-                Ok(state) = link.wait_for(is_hopeless) => {
-                    bail!(state.complaint.clone().unwrap_or_default().0)
-                }
-            }
+            let (complaint, _) = tokio::select! {
+                done = decide_all(&core, &requests, &mut replies, progress) => return done,
+                Ok(state) = link.wait_for(is_hopeless) => state.complaint.clone().unwrap_or_default(),
+            };
+            let refusal = core.members.client(0).stream().await.err().and_then(|it| it.code());
+            ensure!(refusal != Some(ErrorCode::Forbidden), UnfitToken);
+            bail!(complaint)
         };
         let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
         // What an earlier run signed can be saved at any time.

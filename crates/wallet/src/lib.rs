@@ -47,7 +47,7 @@ mod verifier;
 mod webhook;
 
 pub use claims::keep_formers;
-pub use command::Command;
+pub use command::{Command, UnfitToken};
 pub use config::Setup;
 pub use earlier_heads::{Due, EarlierHeads};
 pub use headwater_book as engine;

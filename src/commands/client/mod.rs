@@ -20,7 +20,7 @@ use headwater_wallet::{Node, Setup, Verifier};
 
 pub use amounts::{AssetArg, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
-pub use named::{saved_by, why_unpaid};
+pub use named::{saved_by, why_unpaid, with_advice};
 pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside};
 pub use stall::{naming_stalls, patiently, within};
 

@@ -8,7 +8,7 @@ use headwater_client::Journal;
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_format::{self as format, Answer, Rejection, Unit};
 use headwater_wallet::engine::*;
-use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
+use headwater_wallet::{Command, STOPPED, Time, UnfitToken, explain_refusal};
 use tokio::time::Instant;
 
 use super::Member;
@@ -50,7 +50,7 @@ pub async fn pay_once(
     let mut order = action.order().expect("a command only pays").clone();
     let outcome = command.run(vec![request], patience, signed).await;
     let links = std::mem::take(&mut *last.lock().expect("nothing panics under the lock"));
-    let reply = outcome.map_err(|cause| anyhow!("{cause:#}. {RUN_AGAIN}"))?.remove(0);
+    let reply = outcome.map_err(with_advice)?.remove(0);
     if let Some((saved, snapshot)) = saved_by(&reply) {
         let transfer = links.iter().find(|link| link.id == saved).map(Unsigned::signed);
         if let Some(Err(error)) = transfer.as_ref().map(|it| journal.record_saved(it, snapshot)) {
@@ -81,6 +81,11 @@ pub async fn pay_once(
 
 const RUN_AGAIN: &str =
     "Do not pay another way; run the same command again, which cannot pay twice";
+
+/// For a run of the engine that has failed.
+pub fn with_advice(cause: anyhow::Error) -> anyhow::Error {
+    if cause.is::<UnfitToken>() { cause } else { anyhow!("{cause:#}. {RUN_AGAIN}") }
+}
 
 /// The transfer and its snapshot.
 pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {

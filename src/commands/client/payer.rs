@@ -60,7 +60,7 @@ pub struct PayerArgs {
     /// The head's manifest. It is needed unless --from names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The member is your firm's own. Its lists of entries and of snapshots, and its answers to a payment with no id, then need no proof.
+    /// The member is your firm's own. Its lists of entries and of snapshots then need no proof.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
     pub own_member: bool,
     /// A snapshot from before this key existed. With an id, every later one is read.
@@ -197,12 +197,6 @@ impl PayerArgs {
             Some(file) => self.formers(read_manifest(file)?.head_id()).map(drop),
             None => Ok(()),
         }
-    }
-
-    /// Keeps the client to the head of --manifest, if that is given.
-    pub fn in_named_head(&self, client: &Client) -> Result<Client> {
-        let named = self.manifest.as_deref().map(read_manifest).transpose()?;
-        Ok(named.map_or_else(|| client.clone(), |it| client.for_head(it.head_id())))
     }
 
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {

@@ -186,9 +186,6 @@ impl Plain<'_> {
         let saved_body =
             |id| patiently(self.deadline, async move || verifier.saved_body(client, id).await);
         match answer {
-            Answer::Saved { .. } | Answer::Rejected(Rejection::Spent { .. })
-                if self.is_own_member => {}
-            Answer::Rejected(_) if self.is_own_member && signed.rivals.is_empty() => {}
             Answer::Saved { .. } => _ = saved_body(signed.transfer.id()).await?,
             Answer::Rejected(Rejection::Spent { by }) => anyhow::ensure!(
                 signed.is_excluded_by(&saved_body(by).await?),

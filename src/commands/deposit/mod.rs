@@ -181,7 +181,7 @@ impl Order {
         }
         // This transfer has failed, but its order need not have.
         if let Some(rival) = in_time(deadline, self.purse.rival_of(transfer)).await? {
-            check_same_order(&rival, self.entry)?;
+            check_same_order(&rival, (self.manifest.head_id(), self.entry))?;
             out.progress("another run has made this deposit: following that one");
             return Box::pin(self.finish(&rival, journal, deadline, out)).await;
         }

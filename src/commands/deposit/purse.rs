@@ -135,15 +135,7 @@ impl Purse {
     ) -> Result<Option<Transfer>> {
         for earlier in self.tagged(Self::tag(head, self.address, id).public()).await? {
             if !self.is_dead(&earlier, view).await? {
-                // Whoever has the account's key can put any deposit under a tag.
-                let operation = earlier.body.operation.as_deref();
-                ensure!(
-                    matches!(operation, Some(Operation::Deposit(it)) if it.head == head),
-                    "that id was used for a deposit into another head, {}. No command makes one so: \
-                     the account's key may be stolen. Use a new id",
-                    earlier.id()
-                );
-                check_same_order(&earlier, entry)?;
+                check_same_order(&earlier, (head, entry))?;
                 return Ok(Some(earlier));
             }
         }
@@ -483,8 +475,15 @@ async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView
 }
 
 /// For a deposit that has the id of the order for `entry`.
-pub fn check_same_order(made: &Transfer, entry: Entry) -> Result<()> {
+pub fn check_same_order(made: &Transfer, (head, entry): (HeadId, Entry)) -> Result<()> {
     let operation = made.body.operation.as_deref();
+    // Whoever has the account's key can put any deposit under a tag.
+    ensure!(
+        matches!(operation, Some(Operation::Deposit(it)) if it.head == head),
+        "that id was used for a deposit into another head, {}. No command makes one so: \
+         the account's key may be stolen. Use a new id",
+        made.id()
+    );
     ensure!(
         matches!(operation, Some(Operation::Deposit(terms)) if terms.entries == [entry]),
         "that id was used for another deposit, {}. Use a new id only if this one is owed as well",

@@ -192,14 +192,35 @@ async fn an_outside_owners_balance_is_not_called_paid_by_the_settlement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an edited time verifies from the head's start")]
 async fn a_statement_from_the_heads_start_with_an_edited_time_does_not_verify() {
     let market = Market::new().await;
     market.reserve();
-    let mut statement = market.written_json("--from 0");
-    statement["movements"][0]["time"] = "2020-01-01T00:00:00.000Z".into();
-    std::fs::write(market.folder.join("edited.json"), statement.to_string()).unwrap();
-    let verdict =
-        try_run(&market.folder, "statement --verify edited.json --manifest manifest.json");
-    assert!(verdict.is_err(), "known issue: an edited time verifies from the head's start");
+    let statement = market.written_json("--from 0");
+    let verdict = |statement: &Value| {
+        std::fs::write(market.folder.join("edited.json"), statement.to_string()).unwrap();
+        try_run(&market.folder, "statement --verify edited.json --manifest manifest.json")
+    };
+    let mut as_of_0_8_0 = statement.clone();
+    as_of_0_8_0["opening"].as_object_mut().unwrap().remove("first_snapshot");
+    verdict(&as_of_0_8_0).unwrap();
+    verdict(&statement).unwrap();
+    for (line, year) in [(0, 2020), (1, 2020), (0, 2200)] {
+        let mut edited = statement.clone();
+        edited["movements"][line]["time"] = format!("{year}-01-01T00:00:00.000Z").into();
+        assert!(verdict(&edited).unwrap_err().contains("time does not fit"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ones_own_member_cannot_add_to_what_the_settlement_gave_back() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
+    market.reserve();
+    market.settle().await;
+    let honest = net.plan().member(member(0)).api_url();
+    let liar = crate::relay::relay(honest.clone(), |_, _, said| {
+        said.pointer_mut("/returned/0/amount").into_iter().for_each(|it| *it = json!("900"));
+    });
+    let (own, node) = (net.head_address(member(0)), node.replace(&honest, &liar.await));
+    let statement = run(folder, &format!("statement {own} --asset EUR --own-member {node}"));
+    assert_eq!(statement["closing"]["balance"], DEPOSIT.to_string());
 }

@@ -200,20 +200,21 @@ impl WalletService {
             let wait = WAIT.min(deadline.saturating_duration_since(Instant::now()));
             let wait_ms = wait.as_millis() as u64;
             let request = waiting(request(), Some(wait_ms)).query(&[("wait_ms", wait_ms)]);
-            let newest = match nodes.until(deadline, nodes.order(request, from_json, &holders)).await {
-                Ok(it) if is_done(&it.reply) => return Ok(it.reply),
-                Ok(it) => {
-                    // A wallet that was replaced or cut off still reports, and only its partner can pay.
-                    nodes.leave(&it.from);
-                    Ok(it.reply)
-                }
-                Err(error) if error.is_transient() => last.ok_or(error),
-                // The wallet that has taken a whole batch may come back, and pay it.
-                Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {
-                    Ok(last.ok_or(error)?)
-                }
-                Err(error) => return Err(error),
-            };
+            let newest =
+                match nodes.until(deadline, nodes.order(request, from_json, &holders)).await {
+                    Ok(it) if is_done(&it.reply) => return Ok(it.reply),
+                    Ok(it) => {
+                        // A wallet that was replaced or cut off still reports, and only its partner can pay.
+                        nodes.leave(&it.from);
+                        Ok(it.reply)
+                    }
+                    Err(error) if error.is_transient() => last.ok_or(error),
+                    // The wallet that has taken a whole batch may come back, and pay it.
+                    Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {
+                        Ok(last.ok_or(error)?)
+                    }
+                    Err(error) => return Err(error),
+                };
             if Instant::now() >= deadline {
                 return newest;
             }

@@ -263,8 +263,9 @@ impl ServiceState {
             }
         };
         if let Refusal::TooLittle { has } = refusal {
-            let message =
-                format!("this request took no id, as an account has only {has} for its part of the batch");
+            let message = format!(
+                "this request took no id, as an account has only {has} for its part of the batch"
+            );
             return Err(Problem::new(ErrorCode::InsufficientFunds, message));
         }
         if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {

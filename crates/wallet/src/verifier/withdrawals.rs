@@ -92,27 +92,12 @@ impl Verifier {
         Err(lie(format!("{id} withdrew nothing")))?
     }
 
-    /// For withdrawals from before `first`, where history begins. No header is known to be of their
-    /// chain, so one counts only if their numbers are not known, and the ledger cannot be asked.
-    pub async fn shows_old_ones_paid(
-        &self,
-        client: &Client,
-        first: u64,
-        payables: &[Payable],
-    ) -> Result<bool> {
-        if !payables.is_empty() && self.has_ledger() {
-            let paid = self.paid_out(&Vec::from_iter(payables.iter().map(|it| it.0))).await?;
-            let is_paid = |(paid, it): &(Option<Entry>, &Payable)| {
-                paid.is_some_and(|paid| paid.pays_out(&it.1))
-            };
-            return Ok(paid.into_iter().zip(payables).filter(is_paid).count() == payables.len());
-        } else if !payables.is_empty() {
-            return Ok(false);
-        }
-        let newest = self.newest_header(client).await?.withdrawals;
-        Ok(newest.count <= newest.first_unpaid
-            || self.rounds(client, first..=first).await?[0].applied.header.withdrawals.count
-                <= newest.first_unpaid)
+    /// For withdrawals whose history is gone, so that no header is known to be of their chain.
+    pub async fn are_paid(&self, payables: &[Payable]) -> Result<bool> {
+        let paid = self.paid_out(&Vec::from_iter(payables.iter().map(|it| it.0))).await?;
+        let is_paid =
+            |(paid, it): &(Option<Entry>, &Payable)| paid.is_some_and(|paid| paid.pays_out(&it.1));
+        Ok(paid.into_iter().zip(payables).filter(is_paid).count() == payables.len())
     }
 
     /// For a withdrawal that the member calls final. False if a later header may still show that.

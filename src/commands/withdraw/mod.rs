@@ -1,12 +1,13 @@
+mod unnumbered;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{
-    ApiError, Condition, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
-};
+use futures_util::TryFutureExt;
+use headwater_client::api::{ApiError, Condition, ErrorCode, WithdrawalProgress};
 use headwater_client::{Client, Error};
-use headwater_format::{self as format, Address, EntryId, HeadAddress, TransferId};
+use headwater_format::{self as format, Address, Entry, EntryId, HeadAddress, TransferId};
 use headwater_wallet::engine::Action;
 use serde::Serialize;
 use serde_json::json;
@@ -19,8 +20,7 @@ use super::pay::{File, Reading, Saved};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const FEED_WAIT_MS: u64 = 1000;
-const NEEDS_LEDGER: &str = "the member calls it final, and cannot prove that: add --ledger, or --own-member if it is your own";
+const NEEDS_LEDGER: &str = "the member calls it final, and cannot prove that: add --ledger";
 
 /// Move money from the head to the main ledger, and wait until its payment is final.
 ///
@@ -61,7 +61,27 @@ struct Report {
     #[serde(flatten)]
     payment: Payment,
     /// None if history that is gone has its number.
-    withdrawal: Option<WithdrawalProgress>,
+    withdrawal: Option<Progress>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Progress {
+    Numbered(WithdrawalProgress),
+    /// Nothing proves which number it has.
+    Unnumbered {
+        paid: bool,
+        #[serde(rename = "final")]
+        is_final: bool,
+    },
+}
+
+impl Progress {
+    fn is_final(&self) -> bool {
+        let (Self::Numbered(WithdrawalProgress { is_final, .. })
+        | Self::Unnumbered { is_final, .. }) = self;
+        *is_final
+    }
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -75,8 +95,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 if snapshot < first || args.no_wait {
                     continue;
                 }
-                let following = follow_proven(member, (snapshot, id), false, out);
-                await_payout(member, &args, (Some(snapshot), &ids), following, out).await?;
+                let following =
+                    follow_proven(member, (snapshot, id), false, out).map_ok(Progress::Numbered);
+                await_payout(member, &args, (snapshot, &ids, None), following, out).await?;
             }
             Ok(())
         };
@@ -105,43 +126,45 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     let (amount, asset) = (amount_in(&unit, amount)?, unit.asset);
     let output =
         |to| format::Output { asset, to_main_ledger: true, ..format::Output::new(amount, to) };
-    let client = &member.client.in_asset(asset);
     let order = args.payer.order(&member, to, output).await?;
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
+    let before = unnumbered::header_before(&member, args.no_wait).await;
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
     out.progress(&payment.answer.message);
-    // Both may be a former address's.
-    let (from, to) = (payment.order.from, args.to.unwrap_or(payment.order.output.address.into()));
+    // It may be a former address's.
+    let to = args.to.unwrap_or(payment.order.output.address.into());
+    let snapshot = payment.answer.snapshot.context("a saved payment has its snapshot")?;
+    let order = payment.order.output.entry();
     let following = async {
-        let snapshot = payment.answer.snapshot.context("a saved payment has its snapshot")?;
-        let by_feed = async || {
-            follow(client, number_of(client, &payment, from).await?, args.no_wait, out).await
-        };
-        if args.payer.own_member && !args.payer.has_id() {
-            return by_feed().await;
+        match follow_proven(&member, (snapshot, payment.id()), args.no_wait, out).await {
+            Ok(progress) => {
+                let (head, place) = (member.verifier.head(), payment.place.unwrap_or(0));
+                let entry = EntryId::of_listed(head, progress.number, place);
+                Ok(Progress::Numbered(WithdrawalProgress { entry, ..progress }))
+            }
+            Err(error) if is_forbidden(&error) && args.no_wait => {
+                Ok(Progress::Unnumbered { paid: false, is_final: false })
+            }
+            Err(error) if is_forbidden(&error) => {
+                out.progress("waiting for the main ledger to pay it for good");
+                unnumbered::follow(&member, (snapshot, order), before).await
+            }
+            Err(error) => Err(error),
         }
-        let mut progress =
-            match follow_proven(&member, (snapshot, payment.id()), args.no_wait, out).await {
-                Err(error) if is_forbidden(&error) => {
-                    let progress = by_feed().await?;
-                    let saved = (snapshot, payment.order.output.entry());
-                    proven_by_the_ledger(&member, saved, progress, args.no_wait).await?
-                }
-                proven => proven?,
-            };
-        progress.entry =
-            EntryId::of_listed(member.verifier.head(), progress.number, payment.place.unwrap_or(0));
-        Ok(progress)
     };
     let id = args.payer.id().map(String::from);
-    let saved = (payment.answer.snapshot, id.as_slice());
+    let saved = (snapshot, id.as_slice(), payment.place.is_none().then_some(order));
     let withdrawal = await_payout(&member, args, saved, following, out).await?;
-    payment.answer.is_final = withdrawal.as_ref().is_none_or(|it| it.is_final);
+    payment.answer.is_final = withdrawal.as_ref().is_none_or(Progress::is_final);
     let text = format!(
         "{}\n{}\ntransfer {}",
         args.payer
             .headline(&payment, format_args!("{} has left the head for {to}", unit.show(amount))),
-        withdrawal.as_ref().map_or("it is final on the main ledger".into(), describe),
+        match &withdrawal {
+            Some(Progress::Numbered(progress)) => describe(progress),
+            _ if payment.answer.is_final => "it is final on the main ledger".into(),
+            _ => "the members see to its payment on the main ledger".into(),
+        },
         payment.id()
     );
     out.payment(&Report { payment, withdrawal }, text, journal)
@@ -159,38 +182,12 @@ async fn follow_proven(
         .await
 }
 
-/// Without its round, the withdrawal's number is the member's word, and may be a like one's. So it
-/// is final only once all single ones are that a header at or after its `snapshot` counts.
-async fn proven_by_the_ledger(
-    Member { verifier, .. }: &Member,
-    (snapshot, order): (u64, format::Entry),
-    progress: WithdrawalProgress,
-    no_wait: bool,
-) -> Result<WithdrawalProgress> {
-    let (ids, mut count) = ([EntryId::of_withdrawal(verifier.head(), progress.number)], None);
-    let is_paid = async || {
-        let ledger = verifier.ledger().ok().context(NEEDS_LEDGER)?;
-        let head = ledger.head(verifier.head()).await?;
-        let Some(head) = head.filter(|it| it.certificate.number() >= snapshot) else {
-            return Ok(false);
-        };
-        let count = *count.get_or_insert(head.certificate.header.withdrawals.count);
-        let paid = ledger.paid_withdrawals(&ids).await?;
-        Ok(count <= head.final_withdrawals_but_lists
-            && paid.iter().flatten().any(|it| it.pays_out(&order)))
-    };
-    once_proven(progress, no_wait, is_paid).await
-}
-
 async fn follow_number(
     client: &Client,
     args: &Args,
     number: u64,
     out: Output,
 ) -> Result<WithdrawalProgress> {
-    if args.payer.own_member {
-        return follow(&args.payer.in_named_head(client)?, number, args.no_wait, out).await;
-    }
     let Member { client, verifier, .. } = &args.payer.member(&args.node, client).await?;
     let is_paid = async || {
         if verifier.has_ledger() {
@@ -216,7 +213,11 @@ async fn follow_number(
 
 /// A token for some accounts sees no rounds.
 fn is_forbidden(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Error>().is_some_and(|it| it.code() == Some(ErrorCode::Forbidden))
+    has_code(error, ErrorCode::Forbidden)
+}
+
+fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|it| it.code() == Some(code))
 }
 
 /// What the member calls final is so only once it `is_paid`.
@@ -234,14 +235,14 @@ async fn once_proven(
     Ok(progress)
 }
 
-/// None if it is final, and history that is gone has its number.
+/// None if it is final, and history that is gone has its number. `single` is its order, unless it is in a list.
 async fn await_payout(
     member: &Member,
     args: &Args,
-    (snapshot, ids): (Option<u64>, &[String]),
-    following: impl Future<Output = Result<WithdrawalProgress>>,
+    (snapshot, ids, single): (u64, &[String], Option<Entry>),
+    following: impl Future<Output = Result<Progress>>,
     out: Output,
-) -> Result<Option<WithdrawalProgress>> {
+) -> Result<Option<Progress>> {
     let payables = async || {
         if ids.is_empty() {
             return Ok(Vec::new());
@@ -255,18 +256,16 @@ async fn await_payout(
     let following = async {
         let error = match following.await {
             Ok(progress) => return Ok(Some(progress)),
-            Err(error) => error,
-        };
-        match error.downcast_ref() {
-            Some(&Error::Api(ApiError { history_from: Some(first), .. }))
-                if snapshot < Some(first)
-                    && member
-                        .verifier
-                        .shows_old_ones_paid(&member.client, first, &payables().await?)
-                        .await? =>
-            {
-                Ok(None)
+            Err(error) if has_code(&error, ErrorCode::Pruned) && member.verifier.has_ledger() => {
+                error
             }
+            Err(error) => return Err(error),
+        };
+        match (&payables().await?[..], single) {
+            ([], Some(order)) => {
+                unnumbered::follow(member, (snapshot, order), None).await.map(Some)
+            }
+            (payables @ [_, ..], _) if member.verifier.are_paid(payables).await? => Ok(None),
             _ => Err(error),
         }
     };
@@ -288,26 +287,6 @@ fn describe(&WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress) -
         false => format!(
             "withdrawal {number} is not paid for good yet: wait with `headwater withdraw --follow {number}`"
         ),
-    }
-}
-
-/// Finds the withdrawal in the payer's feed.
-async fn number_of(client: &Client, payment: &Payment, payer: Address) -> Result<u64> {
-    let (id, mut from) = (payment.answer.id, payment.answer.snapshot.map(|at| at.to_string()));
-    loop {
-        let query = PaymentsQuery {
-            from,
-            limit: Some(MAX_LIMIT),
-            wait_ms: Some(FEED_WAIT_MS),
-            ..Default::default()
-        };
-        let page = client.payments(&payer, &query).await?;
-        for item in page.payments.iter().filter(|item| Some(item.id) == id) {
-            if let PaymentKind::Withdrawal { number, .. } = item.kind {
-                return Ok(number);
-            }
-        }
-        from = Some(page.next);
     }
 }
 
