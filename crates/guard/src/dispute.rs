@@ -114,7 +114,8 @@ fn pays_for_itself(
     let member = offering.closers.first().and_then(|key| context.manifest.funds_of(&key.public()));
     let (headers, fee) =
         ([&on_ledger.certificate.header, &certificate.header], context.fees.dispute_fee);
-    member.is_some_and(|member| context.manifest.is_worth_contesting(&member, headers, fee))
+    member
+        .is_some_and(|member| !context.manifest.worth_contesting(&member, headers, fee).is_empty())
         && offering.can_spare(Job::Dispute, &context.fuel, fee.saturating_mul(FEES_BETWEEN_TURNS))
 }
 

@@ -1,5 +1,6 @@
 mod files;
 mod search;
+mod turns;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -80,10 +81,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 "this closes the head for every member, for good: add --yes to go ahead"
             );
         }
-        let (mut reported, is_second_half) = (None, Cell::new(false));
+        let (mut reported, blocks_left) = (None, Cell::new(forecast.blocks_until_paid));
         let report = |now: &Forecast| {
-            let blocks_left = now.blocks_until_paid.saturating_sub(1);
-            is_second_half.set(known.get().terms.is_second_half(blocks_left));
+            blocks_left.set(now.blocks_until_paid.saturating_sub(1));
             let news =
                 (now.phase.clone(), now.blocks_until_final / REPORT_BLOCKS, now.fuel < now.fees);
             if reported.replace(news.clone()) != Some(news) {
@@ -101,7 +101,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let paid = tokio::select! {
             paid = exit.run(search.subscribe(), report) => paid?,
-            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, &is_second_half) => never,
+            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, &blocks_left) => never,
         };
         print_payout(&paid, search.highest_seen(), out);
         Ok(())

@@ -15,6 +15,7 @@ use headwater_tower::{Best, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
+use super::turns::Turns;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -48,9 +49,8 @@ enum Service {
 struct Source {
     url: ServiceUrl,
     service: Service,
-    /// How often it has raised the best certificate since the exit began.
-    raises: Cell<u8>,
-    /// The highest that it has shown since then, verified.
+    turns: Cell<Turns>,
+    /// The highest that it has shown since the exit began, verified.
     shown: RefCell<Option<Certificate>>,
 }
 
@@ -62,7 +62,7 @@ impl Source {
             true => Service::Tower(TowerClient::new(&url, token.secret(), ca_file)?),
             false => Service::Node(Client::new(&url, token.secret(), ca_file)?),
         };
-        Ok(Self { url, service, raises: Cell::new(0), shown: RefCell::default() })
+        Ok(Self { url, service, turns: Cell::default(), shown: RefCell::default() })
     }
 
     async fn best(&self) -> Result<Certificate> {
@@ -134,14 +134,12 @@ impl Search {
         shown.fold(self.best().number(), u64::max)
     }
 
-    /// A certificate that turns up during the window still counts. But each costs a contest, and a
-    /// liar can show them one by one. So a source has one turn at any time, and one more in the
-    /// window's second half. One that gains `member` more than the fee needs no turn.
+    /// A certificate that turns up during the window still counts, in its source's [`Turns`].
     pub async fn keep_asking(
         &self,
         (member, known): (PublicKey, &KnownManifest),
         block_ms: u64,
-        is_second_half: &Cell<bool>,
+        blocks_left: &Cell<u64>,
     ) -> ! {
         let ask = async |source: &Source| {
             let manifest = known.get();
@@ -154,11 +152,12 @@ impl Search {
             }
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
-            let has_turn = source.raises.get() <= u8::from(is_second_half.get());
-            if manifest.is_worth_contesting(&member, [&self.best().header, &shown.header], fee) {
-                let _ = self.found.consider(shown);
-            } else if has_turn && self.found.consider(shown).unwrap_or(false) {
-                source.raises.update(|raises| raises + 1);
+            let gains =
+                manifest.worth_contesting(&member, [&self.best().header, &shown.header], fee);
+            if let Some(turns) = source.turns.get().take(&gains, &manifest.terms, blocks_left.get())
+                && self.found.consider(shown).unwrap_or(false)
+            {
+                source.turns.set(turns);
             }
         };
         loop {
