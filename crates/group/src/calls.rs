@@ -512,4 +512,20 @@ mod tests {
         assert_eq!(given_up_ms(true, Answer::for_invalid(Flaw::Undecodable.into())), 2_500);
         assert_eq!(given_up_ms(true, Answer::Refused(Refusal::Busy)), 6_500);
     }
+
+    #[test]
+    fn a_change_of_role_has_calls_made_again_and_ends_the_time_that_a_leader_had_earned() {
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
+        calls.send(Some(Route::Alone), out);
+        let transfers = (0..2 * FEW_CALLS as u64).map(|ticket| (ticket, Bytes::new()));
+        calls.submit(transfers.collect(), Sender::default(), out);
+        calls.request(u64::MAX, Request::Barrier, out);
+        calls.send(Some(Route::Alone), out);
+        out.set_time(2_500_000);
+        calls.on_answers(vec![(1, Answer::Pending)], out);
+        calls.on_role_changed();
+        let (_, again) = calls.send(Some(Route::Alone), out).unwrap();
+        assert!(matches!(again.last(), Some(Calling::Request(u64::MAX, _))));
+        assert!(!calls.open.contains_key(&0));
+    }
 }

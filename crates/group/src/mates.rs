@@ -467,6 +467,18 @@ mod tests {
         assert_eq!((0..20).filter(drops_it).collect::<Vec<_>>(), [UNANSWERED_REPORTS]);
     }
 
+    #[test]
+    fn a_node_on_an_old_disk_learns_that_both_of_its_mates_were_replaced() {
+        let (out, mut present) = (&mut Dispatch::default(), roster(["a", "d", "e"]));
+        let config = Config { name: "a".into(), nodes: present.seated().clone() };
+        let mut mates = Mates::new(config, 0, roster(["a", "b", "c"]), out);
+        ["b", "c"].into_iter().for_each(|name| present.retire(name));
+        mates.on_link_up(7, "d", Standing::default(), out);
+        assert_ne!(mates.roster().seated(), present.seated());
+        mates.on_visitor_hello(7, &present, out);
+        assert_eq!(mates.roster().seated(), present.seated());
+    }
+
     /// Whether node a greets b before its last write is synced, and whether it does so after.
     fn greets() -> [bool; 2] {
         let out = &mut Dispatch::default();

@@ -245,3 +245,18 @@ impl Screen {
         }
     }
 }
+
+#[test]
+fn one_that_waits_anew_times_out_behind_younger_ones() {
+    let mut screen = Screen::new(0);
+    let transfer = headwater_format::Body::new(Vec::new(), Vec::new()).sign([]);
+    let checked = Checked::recall(&headwater_format::encode(&transfer));
+    for (ticket, since_us) in [(0, 90), (1, 10)] {
+        let candidate = Candidate::new(ticket, checked.clone(), None);
+        screen.weight += candidate.weight();
+        screen.earliest_us = screen.earliest_us.min(since_us);
+        screen.waiting.push_back(Waiting { candidate, since_us, round: None, behind: 0 });
+    }
+    let out = &mut Outbox::new(crate::config::Now { mono_us: 110, wall_ms: 0 });
+    assert_eq!(Vec::from_iter(screen.take_overdue(100, out).iter().map(|it| it.ticket)), [1]);
+}

@@ -180,3 +180,18 @@ fn each_recent_ticket_has_its_caller() {
     let callers = [9, 10, 19, 20, 10 * end].map(|it| verdicts.caller_of(it).0);
     assert_eq!(callers, [0, 2, 2, 1, 1]);
 }
+
+#[test]
+fn a_transfer_that_may_have_had_an_effect_is_never_refused_for_lack_of_history() {
+    let lack = Answer::Refused(Refusal::NotHereYet);
+    let answers = |is_owed, has_given_up| {
+        let batches = [Batch { answers: vec![(7, Answer::Unknown)], looks: 0 }].into();
+        let (asked, asked_weight) = (1, weight(0, 1));
+        let mut verdicts =
+            Verdicts { batches, asked, asked_weight, has_given_up, ..<_>::default() };
+        verdicts.on_answered(vec![7], vec![(Question::ran(&[], None).owed_if(is_owed), lack)], 0)
+    };
+    assert_eq!(answers(false, false), [(7, lack)]);
+    assert_eq!(answers(true, false), []);
+    assert_eq!(answers(true, true), [(7, Answer::Unknown)]);
+}

@@ -87,6 +87,7 @@ impl Keeper {
         self.skipped.advance(&self.mates, self.intake.promised(), &mut self.out);
         let ends_at_us = self.ledger.history_ends_at_us();
         let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
+        let has_ended = has_ended && !mutant("await-absent-history");
         self.serving.relaying.advance(&self.mates, has_ended, &mut self.out);
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let paths = self.paths();

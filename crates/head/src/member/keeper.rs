@@ -264,6 +264,7 @@ impl Keeper {
             Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger, &self.amending);
         let out = &mut self.out;
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
+        let gives_up = gives_up && !mutant("await-the-final-snapshot");
         let saved_us = self.votes.holds().saved_us();
         let Evidence { horizon, final_height, is_state_current, .. } = evidence;
         let state = evidence.state.map(|_| is_state_current);

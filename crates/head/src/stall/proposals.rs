@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use headwater_api::Owed;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{CheckpointRef, DepositId};
+use headwater_mutants::mutant;
 
 use crate::config::Identity;
 use crate::executor::Executor;
@@ -72,7 +73,9 @@ impl OwedProposals {
             let known = self.lacking.entry(peer).or_default();
             let with_deadline = |&proposal: &Proposal| {
                 let due_us = known.iter().find(|it| it.0 == proposal).map(|it| it.1);
-                let due_us = match proposal.is_withheld_by(peer, executor) {
+                let due_us = match proposal.is_withheld_by(peer, executor)
+                    || mutant("one-grace-for-all-peers")
+                {
                     true => due_us.unwrap_or_else(|| deadline(proposal)),
                     // Its grace stands still, and does not begin anew: liars could take turns.
                     false => due_us

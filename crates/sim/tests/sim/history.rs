@@ -60,7 +60,7 @@ fn has_hole(world: &World, node: usize) -> bool {
     world.nodes[node].db().is_some_and(|db| db.newest_hole().is_some())
 }
 
-fn wipe_until_filling(world: &mut World, node: usize) -> Verdict {
+pub fn wipe_until_filling(world: &mut World, node: usize) -> Verdict {
     world.wipe(node)?;
     world.wait_for("the checkpoint", |world| has_hole(world, node))
 }

@@ -37,6 +37,7 @@ mod local_reads;
 mod mass_close;
 mod mates;
 mod mutants;
+mod old_failures;
 mod owed_header;
 mod passing_errors;
 mod pending;

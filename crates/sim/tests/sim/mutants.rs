@@ -99,7 +99,7 @@ fn each_rule_of_offers_is_needed() {
     }
 }
 
-fn read_sources(folder: &Path, sources: &mut String) {
+pub fn read_sources(folder: &Path, sources: &mut String) {
     for path in fs::read_dir(folder).expect("a folder").map(|it| it.expect("an entry").path()) {
         if path.is_dir() {
             read_sources(&path, sources);

@@ -294,4 +294,11 @@ mod tests {
         [u64::MAX, 17, 4, 4].into_iter().for_each(|last| holds.take_back_above(last, out));
         assert!(matches!(out.effects[..], [_, Effect::Undone { snapshot: 4 }]));
     }
+
+    #[test]
+    fn a_state_that_is_loaded_anew_has_no_snapshot_announced_again() {
+        let (mut holds, out) = (Holds::new(seat(2, 0), Vec::new()), &mut Recorder::default());
+        [17, 4, 17].into_iter().for_each(|number| holds.tell(number, out));
+        assert!(matches!(out.effects[..], [Effect::Saved(17)]));
+    }
 }

@@ -307,3 +307,15 @@ impl Tally {
         }
     }
 }
+
+#[test]
+fn a_certificate_that_this_process_did_not_sign_is_passed_on() {
+    use crate::rig::{AllLinked, Recorder, seat};
+
+    let (seat, out) = (seat(3, 0), &mut Recorder::default());
+    let header = headwater_format::Header::first(&seat.manifest);
+    let fetched = Certificate { header, unpaid: Vec::new(), signatures: Vec::new() };
+    let mut tally = Tally::new(seat.clone(), Certificates::new(None, None), Vec::new());
+    tally.adopt(fetched.into(), false, &AllLinked(seat), out);
+    assert!(matches!(&out.sent()[..], [(to, Message::Certificates(_))] if *to == [1, 2]));
+}
