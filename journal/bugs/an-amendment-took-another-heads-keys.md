@@ -12,6 +12,9 @@ both had dropped the warning. The running alarm follows a new fuel key, where it
 Two amendments that are both approved before either is in force can still share a key. The running alarm shows that.
 The first fix also counted announced manifests. A model tester saw that a stranger's head could then announce a firm's public card, and so bar its keys.
 
+We reproduced that overlap on processes, and see no fix. Until its turn, a manifest with a firm's key looks the same whether the firm or a stranger put it there. After the agreement, nothing may call an amendment off.
+It is the case of two heads that open at once, which no release could see. Both nodes raised the alarm. Both then closed together, with all their peers gone, and each was paid in full.
+
 **Cost.** Two questions to the ledger for each member, at each proposal and approval.
 
 **Test.** `tests/processes/reused_keys.rs`.

@@ -42,11 +42,7 @@ impl World {
         self.ledger.head_status(self.heads[head].id).map_or(0, |on| on.certificate.number())
     }
 
-    pub(crate) fn grant(
-        &mut self,
-        key: &SecretKey,
-        amounts: &[u64],
-    ) -> Vec<headwater_format::EntryId> {
+    pub fn grant(&mut self, key: &SecretKey, amounts: &[u64]) -> Vec<headwater_format::EntryId> {
         let address = Address::owner_only(key.public());
         let entries: Vec<_> = amounts.iter().map(|&amount| Entry::new(amount, address)).collect();
         self.ledger.faucet(&entries).expect("the faucet gives small amounts to sound keys")

@@ -112,11 +112,7 @@ impl Exit {
         self.ledger.expecting(Stamp::known_from(&self.manifest.get(), Some(best)));
         let view = look(&self.views()).await?;
         let mut forecast = self.forecast_at(&view, best).context(NOT_OPENED)?;
-        ensure!(
-            !forecast.steps.contains(&Step::Close) || self.can_close(&view, best),
-            "the head has been amended, and this key cannot close it. If the firm is still a member, \
-             give the funds key"
-        );
+        self.require_a_say(&forecast, &view, best)?;
         if forecast.fuel < forecast.fees {
             // A view lists only the largest entries. The guard merges them, to reach the rest.
             let all = self
@@ -142,11 +138,16 @@ impl Exit {
         );
         let mut tip = None;
         let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
-            let Some(forecast) =
-                best.borrow().as_deref().and_then(|best| self.forecast_at(view, best))
-            else {
+            let best = best.borrow().clone().expect("an exit starts with a certificate");
+            let Some(forecast) = self.forecast_at(view, &best) else {
                 return ControlFlow::Break(Err(anyhow!(NOT_OPENED)));
             };
+            // A turn may have overtaken the close.
+            if self.may_close
+                && let Err(error) = self.require_a_say(&forecast, view, &best)
+            {
+                return ControlFlow::Break(Err(error));
+            }
             if view.final_certificate().is_some() {
                 return ControlFlow::Break(Ok(forecast));
             }
@@ -167,11 +168,23 @@ impl Exit {
     }
 
     /// The ledger goes by the manifest of its own header, or of the certificate that comes with a close.
-    fn can_close(&self, view: &HeadView, best: &Certificate) -> bool {
+    fn require_a_say(
+        &self,
+        forecast: &Forecast,
+        view: &HeadView,
+        best: &Certificate,
+    ) -> Result<()> {
         let (manifest, key) = (self.manifest.get(), self.closer.public());
         let theirs = view.head.as_ref().map_or(0, |it| it.certificate.header.edition());
         let editions = [theirs, theirs.max(best.header.edition())];
-        editions.into_iter().any(|it| manifest.at(it).member_closing_with(&key).is_some())
+        let can_close =
+            editions.into_iter().any(|it| manifest.at(it).member_closing_with(&key).is_some());
+        ensure!(
+            can_close || !forecast.steps.contains(&Step::Close),
+            "the head has been amended, and this key cannot close it. If the firm is still a member, \
+             give the funds key"
+        );
+        Ok(())
     }
 
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {

@@ -469,3 +469,27 @@ async fn an_exit_waits_out_a_gateway_that_limits_its_rate() {
         () = refuse_a_few => {}
     }
 }
+
+#[tokio::test]
+async fn an_exit_whose_key_a_turn_replaces_before_its_close_lands_says_so() {
+    let mut stage = Stage::new().await;
+    let (manifest, mut members) = (stage.head.manifest.clone(), stage.head.members.clone());
+    let old_key = std::mem::replace(&mut members[1].head, testkit::key("new head", 1));
+    let next = stage.head.manifest_with(&members);
+    let step = headwater_format::Changing::Announcing { next: next.hash() };
+    let kit = stage.head.certify_at(Some(step));
+    let sync = stage.head.absorb(&[]);
+    stage.post(sync).await;
+    stage.post(Operation::Amend { manifest: next.alone() }).await;
+    stage.admin.mine(10).await.unwrap();
+    let exit =
+        Exit::new(stage.ledger.clone(), manifest, old_key, stage.fuel("exit").await).await.unwrap();
+    exit.forecast(&kit).await.unwrap();
+
+    stage.head.turn(next, members);
+    let sync = stage.head.absorb(&[]);
+    stage.post(sync).await;
+    let (_best, best) = watch::channel(Some(kit.into()));
+    let ended = exit.run(best, |_| panic!("it waits for a close that it cannot send")).await;
+    assert!(ended.is_err_and(|it| it.to_string().contains("give the funds key")));
+}

@@ -2,7 +2,7 @@
 
 use headwater_format::{Answer, Phase, Rekey};
 use headwater_head::{Approval, Condition, Failure, Reply, Request};
-use headwater_sim::{Fault, Setup, Verdict, World};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
 use crate::accounts::{desk, links};
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
@@ -14,7 +14,6 @@ fn amending() -> Verdict<(World, usize, [usize; 2], Request)> {
     Ok(with_approval(world, leader, followers))
 }
 
-/// A member that was ever paid a deposit has a record of its approvals, which hides two rules.
 fn amending_with_no_deposit() -> Verdict<(World, usize, [usize; 2], Request)> {
     let mut world = World::new(Setup { amends: true, ..setup() }, 1)?;
     world.run_blocks(15)?;
@@ -162,4 +161,38 @@ fn a_node_whose_disk_has_failed_names_the_snapshot_that_the_head_settled_on() ->
     let status = world.status_of(full)?;
     assert_eq!((status.condition, status.saved), (Condition::Settled, world.number_on_ledger(0)));
     Ok(())
+}
+
+#[test]
+fn a_group_that_is_restored_whole_brings_back_no_approval_that_it_took_back() {
+    assert_script_catches("overlook-a-trace", || {
+        let (mut world, leader, [one, other], approve) = amending()?;
+        assert_eq!(world.reply_to(one, approve.clone())?, Some(Reply::Accepted));
+        world.run_blocks(1)?;
+        [leader, one, other].into_iter().for_each(|node| world.back_up(node));
+        (0..2).for_each(|peer| world.crash(peer, false));
+        assert_eq!(world.reply_to(other, Request::Approve(None))?, Some(Reply::Accepted));
+        world.run_blocks(3)?;
+        world.rebuild_group(GROUP, &[Damage::OldCopy; 3])?;
+        (0..2).try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(10)?;
+        order_at_peers(&mut world, &approve)?;
+        assert_unchanged(&mut world)
+    });
+}
+
+#[test]
+fn a_groups_approval_outlasts_a_restart_and_a_strangers_coins() {
+    assert_script_catches("take-a-gift-for-a-trace", || {
+        let (mut world, leader, [one, _], approve) = amending()?;
+        assert_eq!(world.reply_to(one, approve.clone())?, Some(Reply::Accepted));
+        world.run_blocks(1)?;
+        let nodes = world.machines(leader);
+        nodes.iter().for_each(|&node| world.crash(node, false));
+        world.grant(&world.heads[0].cast.firms[GROUP].fuel.clone(), &[9]);
+        nodes.into_iter().try_for_each(|node| world.start(node))?;
+        world.run_blocks(5)?;
+        order_at_peers(&mut world, &approve)?;
+        world.wait_for("the amendment", |it| it.heads[0].cast.manifest.edition() == 1)
+    });
 }
