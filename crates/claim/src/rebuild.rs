@@ -7,7 +7,7 @@ use headwater_format::{AppliedRound, CheckpointRef, Header, Manifest};
 use headwater_head::load_state;
 use headwater_reconcile::Archive;
 use headwater_state::{Pages, State};
-use headwater_store::{ReadOnlyDisk, open_what_reads};
+use headwater_store::{Database, ReadOnlyDisk, open_what_reads};
 
 use crate::stored_checkpoint;
 
@@ -18,7 +18,7 @@ pub fn rebuild(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Pages> {
-    let Reached { pages, .. } = reach(manifest, last, data, archive)?;
+    let Reached { pages, .. } = reach(manifest, (last, u64::MAX), data, archive)?;
     ensure!(pages.header().other_owners == last.other_owners, falls_short(&pages, last));
     Ok(pages)
 }
@@ -30,7 +30,7 @@ pub fn newest(
     archive: Option<&Archive>,
 ) -> Result<Pages> {
     let beyond_all = Header { number: u64::MAX, ..Header::first(manifest.first()) };
-    Ok(reach(manifest, &beyond_all, data, archive)?.pages)
+    Ok(reach(manifest, (&beyond_all, u64::MAX), data, archive)?.pages)
 }
 
 /// Every entry and record under `last`, for reading only.
@@ -40,13 +40,14 @@ pub fn final_state(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<State> {
-    let Reached { pages, unproven } = reach(manifest, last, data, archive)?;
+    let Reached { pages, unproven } =
+        reach(manifest, (last, last.checkpoint.number), data, archive)?;
     ensure!(pages.header() == last, falls_short(&pages, last));
     // A header has each owner's total, but not how its accounts share that.
     if let Some(CheckpointRef { number, .. }) = unproven {
         bail!(
-            "no header up to the settlement vouches for the archive's checkpoint {number}: \
-             try a member's data folder, or another archive"
+            "no header up to the settlement vouches for checkpoint {number}: \
+             try another member's data folder, or another archive"
         );
     }
     Ok(pages.into_final_state(manifest, rand::random()))
@@ -54,24 +55,25 @@ pub fn final_state(
 
 struct Reached {
     pages: Pages,
-    /// The archive's checkpoint from which they start, until a header has named it.
+    /// The checkpoint from which they start, until a header has named it.
     unproven: Option<CheckpointRef>,
 }
 
+/// It uses no checkpoint of the data folder that is past `newest_checkpoint`.
 fn reach(
     manifest: &Manifest,
-    last: &Header,
+    (last, newest_checkpoint): (&Header, u64),
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Reached> {
-    let pages = match data {
-        Some(folder) => from_data(manifest, last, folder)
+    let reached = match data {
+        Some(folder) => from_data(manifest, (last, newest_checkpoint), folder)
             .with_context(|| format!("cannot use the data folder {}", folder.display()))?,
-        None => Pages::from(State::new(manifest, rand::random())),
+        None => Reached { pages: State::new(manifest, rand::random()).into(), unproven: None },
     };
-    let Some(archive) = archive else { return Ok(Reached { pages, unproven: None }) };
+    let Some(archive) = archive else { return Ok(reached) };
     ensure!(archive.manifest().head_id() == manifest.head_id(), "the archive is of another head");
-    run_archive(manifest, pages, last, archive).context("cannot use the archive")
+    run_archive(manifest, reached, last, archive).context("cannot use the archive")
 }
 
 fn falls_short(pages: &Pages, last: &Header) -> String {
@@ -83,8 +85,15 @@ fn falls_short(pages: &Pages, last: &Header) -> String {
 }
 
 /// Gets as near to `last` as the folder allows.
-fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages> {
+fn from_data(
+    manifest: &Manifest,
+    (last, newest_checkpoint): (&Header, u64),
+    folder: &Path,
+) -> Result<Reached> {
     let (store, facts) = open_what_reads(ReadOnlyDisk::new(folder), manifest.head_id())?;
+    for checkpoint in store.checkpoints().iter().filter(|it| it.number > newest_checkpoint) {
+        store.set_checkpoint_aside(checkpoint.number)?;
+    }
     let load = |through| load_state(&store, &facts, manifest, rand::random(), through);
     let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
     // A round with no certificate here may be a version that the head gave up.
@@ -92,23 +101,39 @@ fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages>
         drop(state);
         state = load(certified);
     }
+    // One that could not be loaded is no longer listed.
+    let base = store.checkpoints().into_iter().rfind(|it| it.number <= state.header().number);
+    let mut unproven = base.filter(|it| !is_named(*it, state.header(), &store));
     // If the checkpoints are damaged, or later than a stale close that won, history still leads there.
     let mut pages = Pages::from(state);
     while pages.header().number < last.number
         && let Ok(round) = store.applied_round(pages.header().number + 1)
     {
         run(&mut pages, &round)?;
+        unproven.take_if(|it| *it == round.header.checkpoint);
     }
-    Ok(pages)
+    Ok(Reached { pages, unproven })
+}
+
+/// Whether `header`, or one that it follows from, has that checkpoint.
+fn is_named(checkpoint: CheckpointRef, header: &Header, store: &Database) -> bool {
+    let before = |it: &Header| {
+        let earlier = store.saved_header(it.number.checked_sub(1)?).ok()?;
+        (earlier.hash() == it.previous).then_some(earlier)
+    };
+    let mut headers = std::iter::successors(Some(header.clone()), before);
+    headers
+        .find(|it| it.checkpoint.number <= checkpoint.number)
+        .is_some_and(|it| it.checkpoint == checkpoint)
 }
 
 fn run_archive(
     manifest: &Manifest,
-    mut pages: Pages,
+    Reached { mut pages, mut unproven }: Reached,
     last: &Header,
     archive: &Archive,
 ) -> Result<Reached> {
-    let (next, mut unproven) = (pages.header().number + 1, None);
+    let next = pages.header().number + 1;
     if next <= last.number
         && archive.snapshots().is_none_or(|all| *all.start() > next)
         && let Some(stored) = stored_checkpoint::newest_in(archive.folder(), manifest, last.number)?

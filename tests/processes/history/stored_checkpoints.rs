@@ -5,7 +5,7 @@ use std::fs;
 use headwater_claim::{final_state, newest};
 use headwater_format::{Asset, SecretKey};
 use headwater_reconcile::Archive;
-use headwater_store::{encode_piece_list, piece_hash};
+use headwater_store::{RealDisk, encode_piece_list, piece_hash};
 
 use super::*;
 
@@ -107,4 +107,41 @@ async fn a_store_with_a_limit_on_age_gives_the_whole_state_and_cannot_forge_it()
     fs::write(&list, encode_piece_list(&hashes)).unwrap();
     let error = format!("{:#}", read().err().expect("it takes a forged checkpoint"));
     assert!(error.contains("no header"), "{error}");
+}
+
+/// An operator whose own folder falls short is told to try another member's.
+#[tokio::test]
+async fn a_data_folder_cannot_forge_the_final_state() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let desk = Address { account: Some(PublicKey([7; 32])), ..pair.net.address(member(1)) };
+    let paid = pair.net.pay(member(1), Output::new(777, desk)).await.unwrap();
+    let last = loop {
+        pair.trade(200).await;
+        let last = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap().header;
+        if last.checkpoint.number > paid {
+            break last;
+        }
+    };
+    pair.net.member(member(0)).kill();
+    let (manifest, data) = (&pair.net.plan().manifests[0], pair.net.data_folder(member(0)));
+    let is_true = || {
+        let state = final_state(manifest, &last, Some(&data), None)?;
+        let (entries, _) = state.addresses(&desk.owner, Asset::COIN, None, usize::MAX);
+        anyhow::Ok(entries.iter().any(|it| (it.address, it.amount) == (desk, 777)))
+    };
+    assert!(is_true().unwrap());
+
+    let disk = std::sync::Arc::new(RealDisk::open(&data).unwrap());
+    let (log, db, _) = headwater_store::open(disk, manifest.head_id(), <_>::default()).unwrap();
+    for number in db.checkpoints().into_iter().map(|it| it.number) {
+        let mut pieces = Vec::from_iter((0..).map_while(|index| db.piece(number, index).unwrap()));
+        for bytes in &mut pieces {
+            bytes.windows(32).position(|it| it == [7; 32]).inspect(|at| bytes[*at] = 8);
+        }
+        db.begin_checkpoint(number, &[]).unwrap();
+        db.put_pieces(number, &pieces).unwrap();
+        db.finish_checkpoint(number).unwrap();
+    }
+    drop((log, db));
+    assert!(!matches!(is_true(), Ok(false)), "it takes a forged checkpoint");
 }
