@@ -8,8 +8,8 @@
 
 **Options.** Without a seal, every start would wait for a saved link, and a wallet that restarts in a stall could take no order. A seal in shared memory would be lost at each restart of a container, with the same result.
 
-**Still open.** A file system that is rolled back to a snapshot, with no restart of the machine, takes the change time back too.
+**A second fix.** A file system's rollback takes the change time back too, and nothing on that disk can show it. So the seal is now in shared memory after all, and the rounded times are gone. A container's restart, or a new path, now counts like a machine's restart: the wallet says `not_ready` until it has caught up. That costs time in a stall, where the old seal could give a wrong answer.
 
-**Cost.** One `fstat` for each write of the seal. A `chown` or `chmod` of the journal counts as a restore.
+**Cost.** A wallet needs a writable `/dev/shm`.
 
-**Test.** `a_seal_that_is_overwritten_with_its_backup_is_broken`.
+**Tests.** Those in `journal/seal.rs`. The one that moves a folder back was expected to fail.

@@ -42,7 +42,7 @@ fn remembered_addresses_are_none_only_if_their_file_is_missing() {
 
 #[test]
 fn a_read_error_in_the_journal_fails_the_start() {
-    for file in ["archives", "seal", "webhook.json"] {
+    for file in ["archives", "webhook.json"] {
         let folder = tempfile::tempdir().unwrap();
         let journal = folder.path();
         Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| vec![])?)).unwrap();
