@@ -6,7 +6,7 @@
 
 **Fix.** A new journal notes which addresses were former before its head, and those have no feed. In the wallet's first journal of a head that is every listed one. A later journal takes only those that the old journal had as former, since an account can also be given up in this head.
 
-**Still open.** A later journal that is made without the old head's journal does not know them.
+**A second fix.** A later journal that was made without the old head's did not know them, nor did one of 0.8.0, or one whose file listed the address again only after the move. Now a journal takes every former address from the old cache, and the book's first links name them, under [the rules](../decisions/what-a-move-may-believe.md). In a book that 0.8.0 began, its first adoptions show the same. It costs one link for each such address and head.
 
 **Cost.** None.
 

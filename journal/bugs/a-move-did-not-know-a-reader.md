@@ -10,7 +10,9 @@
 
 **Options.** Refusing every account that has money and no known reader needs no ids. But each wallet that only pays would then need `--credited`, and operators would give it by habit. It would also miss a second reader. Having each journal enter itself in the book would be whole, but a standby writes no links, and nobody does after a settlement.
 
-**Still open.** A second wallet that runs beside the first, and is not named as its partner, is unknown to the first's journal.
+**A second fix.** That left out a second wallet that is no partner, and a journal whose disk is rolled back. Now the book notes each reader and a webhook, under [the rules](../decisions/what-a-move-may-believe.md), and the given journals must have had them all. We had dismissed the book because standbys and settled heads take no links. But the journals' ids already cover standbys, so the two checks together leave only a reader that first asks after the head has stopped saving, at a journal that is not given. That looks like no reader at all.
+
+It costs a link for each new reader, whose first request waits up to 1 s for it. A head that is not saving gets no such link, as a read must never start a stall.
 
 **Cost.** Every move from a head in which 0.8.0 served the wallet needs `--credited`, unless 0.8.0 had begun that move.
 

@@ -4,6 +4,10 @@
 
 **Cause.** A marked head counts as void once it has settled with no deposit of the move.
 
-**Still open.** No fix was tried. A plain refusal would strand the balances, as no other move brings them. The move must ask for that head's journal or archive, and adopt its ids too.
+**Fix.** A marked head is passed over only if its settled header has no account records, or the operator names it with `--unused`. Two more routes are closed. A wallet does not start on a move's journal until the ledger has that move's mark. And a move checks the marks of the wallet's other owners, as the ids belong to the whole wallet.
 
-**Test.** `no_id_is_paid_again_from_a_head_that_a_move_has_marked_and_not_funded`, which is expected to fail.
+**A wrong guess.** We had written that a refusal would strand the balances. It does not: the debts are noted before the mark, so a move from the marked head brings them.
+
+**Cost.** One more flag for an operator who skips a head that other firms have used.
+
+**Test.** `no_id_is_paid_again_from_a_head_that_a_move_has_marked_and_not_funded`, which failed before the fix, and its neighbours in `unfinished_moves.rs`.

@@ -4,6 +4,8 @@
 
 **Cause.** The move makes the journal before this check, and a wallet does not know that it was refused.
 
-**Still open.** No fix was tried. The journal comes first so that the next move can take this one up. Removing it at the refusal would lose that, and miss a move that is killed. It should say that the check is still due.
+**Fix.** The journal still comes first, so that the next move can take this one up. But no wallet starts on it until the move's mark is on the ledger, which follows every check. An account with a replaced key also has no feed until its own owner's move has passed, and the journal keeps that move's `feed_from`. A standby's `init --after` now looks for spends from before the balances came, so its file cannot lack the setting.
 
-**Test.** `a_wallet_that_starts_after_a_refused_move_credits_no_thief`, which is expected to fail.
+**Options.** Making the journal last is simpler, but misses a second owner, whose check comes while the wallet already runs.
+
+**Test.** `a_wallet_that_starts_after_a_refused_move_credits_no_thief`, which failed before the fix, and its neighbours in `unfinished_moves.rs`.

@@ -8,6 +8,8 @@
 
 **Nearby.** A limited token could send `rest`, which is for a partner's hand-over, and so skip the check that its whole batch is covered. It now gets 400.
 
-**Cost.** Without an `own` member, such an account's first read covers all of the new head. A journal that 0.8.0 made has no such note, so take `since` out of its file.
+**Cost.** Without an `own` member, such an account's first read covers all of the new head.
+
+**A second fix.** A journal that 0.8.0 made had no such note. Its first start now writes one, from its cache, or from the ledger if that was lost, which also puts the old ids in doubt. An account that is added after a move keeps its `since` only if it is `new`. The tests with `release_0_8` in `later_heads.rs` show it.
 
 **Tests.** `a_since_of_the_old_head_lets_no_member_hide_income_in_the_next`, `a_customer_cannot_pass_a_batch_off_as_a_partners_rest`.

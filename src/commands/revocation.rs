@@ -85,6 +85,15 @@ impl<'a> Revoking<'a> {
         patience: Option<Duration>,
         out: Output,
     ) -> Result<()> {
+        self.finish_at(ledger.client(), patience, out).await
+    }
+
+    pub async fn finish_at(
+        &self,
+        ledger: Result<LedgerClient>,
+        patience: Option<Duration>,
+        out: Output,
+    ) -> Result<()> {
         let mut note = String::from("the main ledger has not answered");
         let following = self.follow(ledger, &mut note, out);
         let outcome = timeout(patience.unwrap_or(LEDGER_TIMEOUT), following).await;
@@ -97,8 +106,13 @@ impl<'a> Revoking<'a> {
         })
     }
 
-    async fn follow(&self, ledger: &LedgerArgs, told: &mut String, out: Output) -> Result<()> {
-        let client = ledger.client()?.expecting(Stamp { ledger: self.ledger, final_height: 0 });
+    async fn follow(
+        &self,
+        ledger: Result<LedgerClient>,
+        told: &mut String,
+        out: Output,
+    ) -> Result<()> {
+        let client = ledger?.expecting(Stamp { ledger: self.ledger, final_height: 0 });
         let (mut tip, mut first_height) = (None, None);
         loop {
             let step = async {

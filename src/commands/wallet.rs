@@ -86,7 +86,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             super::block_on(super::moving::run(args, &setup, out))
         }
         Action::Serve { check: true } => {
-            setup.check()?;
+            super::block_on(setup.check())?;
             out.result(
                 &json!({ "head": setup.head, "accounts": accounts, "head_addresses": named }),
                 format_args!("{} is good{}", args.config.display(), lines(&named)),

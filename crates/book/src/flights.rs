@@ -84,6 +84,10 @@ impl Flights {
         self.tip
     }
 
+    pub fn has_chore(&self) -> bool {
+        self.open.iter().any(|it| matches!(it.purpose, Purpose::Chore))
+    }
+
     pub fn withdrawals(&self) -> usize {
         self.withdrawals
     }

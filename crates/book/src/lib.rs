@@ -17,6 +17,7 @@
 mod blame;
 mod cache;
 mod engine;
+mod fact;
 mod flights;
 mod interface;
 mod listing;
@@ -35,6 +36,7 @@ mod series;
 pub use blame::Teller;
 pub use cache::{Cache, Place, Rows};
 pub use engine::{Engine, LateSweep};
+pub use fact::Fact;
 pub use interface::*;
 pub use listing::{Coin, Coins, Listing, OffersSaid, Wanted};
 pub use note::{Digest, Note, Vouches};

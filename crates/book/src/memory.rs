@@ -9,12 +9,14 @@ use headwater_format::{Address, HeadId, TransferId};
 
 use crate::old::Memos;
 use crate::payouts::{Break, Payouts, Slots};
-use crate::{IdHash, Scope, Source, Vouches, short_hash};
+use crate::{Fact, IdHash, Scope, Source, Vouches, short_hash};
 
 /// Bounds what a thief could have a wallet keep. A wallet that then misses its own vouches again.
 const MAX_VOUCHES: usize = 64;
 /// Past this many, a thief's ending may count from a later adoption than its first.
 const MAX_INTAKES: usize = 1024;
+/// Bounds each kind. A book with so many readers may have more.
+pub(crate) const MAX_FACTS: usize = 2048;
 
 /// Reads a list that rows of release 0.8.0 end without.
 pub(crate) fn empty_at_the_end<T: BorshDeserialize + Default>(
@@ -55,6 +57,11 @@ pub(crate) struct Memory {
     pub breaks: Vec<Break>,
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub slots: Slots,
+    /// The facts in this head's books. Each about a former address is with the book that has it.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub readers: BTreeSet<Fact>,
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub earlier_formers: BTreeSet<(Fact, Address)>,
 }
 
 /// Links of a book in this head are gone, between these two snapshots.

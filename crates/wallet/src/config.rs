@@ -177,7 +177,6 @@ impl Setup {
         let is_needed = file.accounts.values().any(|it| it.owner.is_some() && it.address.is_none());
         let remembered = if is_needed { keys::remembered(&journal)? } else { BTreeMap::new() };
         let (mut new_accounts, mut feed_starts) = (BTreeSet::new(), BTreeMap::new());
-        let older = crate::EarlierHeads::read(&journal)?.accounts;
         for (name, account) in file.accounts {
             let is_new = account.new;
             new_accounts.extend(is_new.then(|| name.clone()));
@@ -197,13 +196,6 @@ impl Setup {
             let signer = account.resolve(folder, head, remembered.get(&name));
             let mut signer = signer.with_context(|| format!("`accounts.{name}`"))?;
             signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer)?;
-            // Those are snapshots of an earlier head. Here, a member could hide payments up to them.
-            if older.contains(&signer.address) {
-                signer.since = 0;
-            }
-            if signer.formers.iter().chain([&signer.address]).any(|it| older.contains(it)) {
-                signer.former_since = 0;
-            }
             for address in signer.formers.iter().chain([&signer.address]) {
                 ensure!(addresses.insert(*address), "`accounts.{name}` repeats {address}");
             }
@@ -227,9 +219,10 @@ impl Setup {
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.
-    pub fn check(&self) -> Result<()> {
+    pub async fn check(&self) -> Result<()> {
         Server::check(&self.api).context("`api`")?;
-        Journal::check_exists(&self.journal)
+        Journal::check_exists(&self.journal)?;
+        self.require_mark().await
     }
 
     /// Those that the file names, former ones too.

@@ -1,16 +1,18 @@
 //! What a journal keeps of earlier heads outside its cache, which can be lost.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_book::{Cache, Signer};
 use headwater_format::{Address, PublicKey};
 
-use crate::{Debt, doubled};
+use crate::{Debt, Setup, Store, Time, doubled, moving};
 
 const FILE: &str = "earlier-heads";
 
-/// It is empty in a journal that release 0.8.0 has made.
+/// It is empty in a journal that follows no head, or that only release 0.8.0 has had.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct EarlierHeads {
     pub(crate) settled_ms: u64,
@@ -19,6 +21,10 @@ pub struct EarlierHeads {
     /// The accounts that the file had then. They are older than this head.
     pub(crate) accounts: Vec<Address>,
     pub due: Vec<Due>,
+    /// The accounts whose keys a move has checked, each with the first snapshot of its feed.
+    pub(crate) checked: BTreeMap<Address, u64>,
+    /// A mark of the move that made the journal is final on the main ledger.
+    pub(crate) is_marked: bool,
 }
 
 /// What the move that made the journal was to bring for one account. It may have stopped at any point.
@@ -27,6 +33,8 @@ pub struct Due {
     pub account: Address,
     pub key: Option<PublicKey>,
     pub debt: Debt,
+    /// What earlier moves never began to bring, and the firm may since have paid in by hand.
+    pub undecided: Vec<Debt>,
 }
 
 impl EarlierHeads {
@@ -37,5 +45,48 @@ impl EarlierHeads {
 
     pub(crate) fn write(&self, journal: &Path) -> Result<()> {
         doubled::write(&journal.join(FILE), self)
+    }
+
+    /// A `since` names no head. If it is an earlier one's, a member could hide payments up to it here.
+    pub(crate) fn drop_old_since(&self, signer: &mut Signer, is_new: bool) {
+        let may_be_older =
+            |it: &Address| self.accounts.contains(it) || !(is_new || self.accounts.is_empty());
+        if may_be_older(&signer.address) {
+            signer.since = 0;
+        }
+        if signer.formers.iter().chain([&signer.address]).any(may_be_older) {
+            signer.former_since = 0;
+        }
+    }
+}
+
+impl Setup {
+    /// For a wallet that starts. A journal of release 0.8.0 has this only in its cache, if that was
+    /// never lost.
+    pub(crate) async fn recall_earlier_heads(
+        &self,
+        cache: &mut Cache<Store>,
+    ) -> Result<EarlierHeads> {
+        let mut known = EarlierHeads::read(&self.journal)?;
+        let (heads, past) = (moving::heads_before(&self.journal)?, cache.past()?);
+        if !known.accounts.is_empty() || (heads.is_empty() && past.heads.is_empty()) {
+            return Ok(known);
+        }
+        known.settled_ms = past.settled_ms;
+        for head in heads.into_iter().filter(|_| past.settled_ms == 0) {
+            let settlement = self.verifier.settlement_of(head).await.context(
+                "the journal has lost the time at which the head before settled, so this start needs \
+                 the main ledger",
+            )?;
+            let time_ms = settlement.and_then(|it| it.time_ms).unwrap_or(Time::now().0);
+            known.settled_ms = known.settled_ms.max(time_ms);
+            moving::forget_ids(&self.journal, &[])?;
+        }
+        known.accounts = self.addresses().into_values().collect();
+        known.formers = past.earlier_formers;
+        known.formers.retain(|it| !known.accounts.contains(it));
+        known.write(&self.journal)?;
+        cache.note_earlier_settlement(known.settled_ms)?;
+        Ok(known)
     }
 }

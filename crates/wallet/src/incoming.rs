@@ -16,6 +16,7 @@ use headwater_store::{Cursor, Lens, Party};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Node;
+use crate::arrival::FeedStart;
 use crate::cursors::{Asked, beyond_the_end};
 use crate::questions::api_error;
 use crate::report::explain_bar;
@@ -44,10 +45,7 @@ pub struct Account {
     pub sealing: Sealing,
     former_since: u64,
     pub formers: Vec<Address>,
-    /// Those that were given up before this head, and so have no feed in it.
-    earlier_formers: Vec<Address>,
-    /// Before this snapshot, a replaced key may have taken back what it paid in.
-    feed_from: u64,
+    start: FeedStart,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
     tally: tokio::sync::Mutex<surplus::Tally>,
@@ -57,8 +55,7 @@ impl Account {
     pub fn new(
         &Signer { address, ref formers, since, former_since, ref key, .. }: &Signer,
         head: HeadId,
-        feed_from: u64,
-        earlier_formers: &[Address],
+        start: FeedStart,
     ) -> Self {
         Self {
             address,
@@ -70,8 +67,7 @@ impl Account {
             },
             former_since,
             formers: formers.clone(),
-            earlier_formers: earlier_formers.into(),
-            feed_from,
+            start,
             second_opinions: (Instant::now(), 0).into(),
             tally: Default::default(),
         }
@@ -112,7 +108,10 @@ pub struct Feed<'a> {
     pub sources: Vec<(Address, u64)>,
     /// The former addresses of which history does not show when they were given up.
     pub left_out: Vec<Address>,
+    /// The accounts among those that were given up before this head.
+    earlier_formers: Vec<Address>,
     late_sweep: Option<LateSweep>,
+    first_snapshot: u64,
 }
 
 pub struct Page {
@@ -131,12 +130,16 @@ impl<'a> Feed<'a> {
     ) -> Result<Self> {
         let account = service.accounts.get(name).context("no such account")?;
         let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
-        let party = part.of(address);
+        let (party, first_snapshot) = (part.of(address), account.start.get()?);
         let expects_no_formers =
             account.formers.is_empty() && service.core.members.verifier.has_only_links_from(1);
-        let (mut ends, late_sweep) = loop {
+        let (mut ends, late_sweep, earlier_formers) = loop {
             let look = service.core.inspect(move |it| {
-                (it.formers(address).map(|ends| (ends, it.late_sweep(address))), it.bar_of(address))
+                let formers = it.formers_of(address).into_iter();
+                let earlier =
+                    Vec::from_iter(formers.filter(|former| it.is_earlier_former(*former)));
+                let all = it.formers(address).map(|ends| (ends, it.late_sweep(address), earlier));
+                (all, it.bar_of(address))
             });
             match look.await.context("stopping")? {
                 // The feed would lack what came in there, and have what a thief pays in here.
@@ -150,7 +153,7 @@ impl<'a> Feed<'a> {
         };
         for (former, end) in &mut ends {
             *end = late_sweep.as_ref().filter(|it| it.from == *former).map(|it| it.last).max(*end);
-            end.take_if(|_| account.earlier_formers.contains(former));
+            end.take_if(|_| earlier_formers.contains(former));
             *former = address_of(part.of(*former));
         }
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
@@ -170,7 +173,9 @@ impl<'a> Feed<'a> {
             party,
             sources,
             left_out,
+            earlier_formers,
             late_sweep,
+            first_snapshot,
         })
     }
 
@@ -318,7 +323,7 @@ impl<'a> Feed<'a> {
                 Incoming::of(it, (self.name, &formers), &self.service.manifest(), has_memos)
             }));
         }
-        payments.retain(|it| (self.account.feed_from..=through).contains(&it.at.snapshot));
+        payments.retain(|it| (self.first_snapshot..=through).contains(&it.at.snapshot));
         if let Some(sweep) = &self.late_sweep {
             payments.retain(|it| !sweep.leaves_out(it.address, it.at.snapshot, it.entry));
         }

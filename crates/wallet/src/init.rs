@@ -12,7 +12,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::Note;
+use headwater_book::{Fact, Note};
 use headwater_files::fingerprint;
 use headwater_format::{Address, HeadId, HeaderRef};
 use headwater_reconcile::Archive;
@@ -367,7 +367,8 @@ impl Setup {
                 let links = verifier.links_after(&it.client, book, <_>::default()).await?.links;
                 let noted =
                     links.iter().filter_map(|it| it.body.link()).filter(|it| !it.note.is_empty());
-                let notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
+                let mut notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
+                notes.retain(|it| it.and_then(Fact::in_note).is_none());
                 let is_of_earlier_head = |note: &Note| match note {
                     Note::Book { of, .. } | Note::Memos { of, .. } => of.head != self.head,
                     _ => false,

@@ -5,6 +5,7 @@
 //! leaves before the batch's orders are on disk.
 
 mod archives;
+mod arrival;
 mod callers;
 mod claims;
 mod command;

@@ -71,6 +71,14 @@ pub fn lacks_ids_of(journal: &Path, Signer { address, formers, .. }: &Signer) ->
     })
 }
 
+/// The heads whose ids this journal was made to follow.
+pub fn heads_before(journal: &Path) -> Result<Vec<HeadId>> {
+    Ok(match Found::<Origin>::of(doubled::read(&journal.join(PAST_FILE)))? {
+        Found::Is(origin) => origin.earlier_heads,
+        Found::Missing | Found::Damaged(_) => Vec::new(),
+    })
+}
+
 /// For a journal that has lost its cache. Its book may never have adopted the old ids, so they are in
 /// doubt from now on, unless `archived` has them.
 pub fn forget_ids(journal: &Path, archived: &[HeadId]) -> Result<()> {
@@ -100,14 +108,16 @@ impl Setup {
 
     /// As [`Self::init`] after `folders`, and safe to repeat. If they have more than the journal was
     /// made from, it is made again, unless a wallet has put orders of its own there.
+    /// `unaccounted` are those for which no journal tells of a move into the old head.
     pub async fn follow(
         &self,
         (old_head, records, pockets): (HeadId, &Records, &Pockets),
         (folders, due): (&[PathBuf], Vec<Due>),
-        credited: &[String],
+        (credited, unaccounted): (&[String], &[Address]),
     ) -> Result<Outlook> {
         let mut legacy = self.legacy_in(folders, Some((old_head, records))).await?;
         legacy.due = due;
+        self.require_arrivals(&legacy, (old_head, records), unaccounted).await?;
         let under_way = self.loads_to_move(Vec::new())?.concat();
         self.require_all_credited((&legacy, pockets), credited, &under_way)?;
         let exists = Journal::is_in(&self.journal)?;

@@ -2,7 +2,8 @@
 //! The next head shows a moved balance as a sweep, so income that a reader has not seen by then is
 //! never credited.
 //!
-//! Each fact is an empty file, whose name is its content. So no damage can change it.
+//! Each fact is an empty file, whose name is its content. So no damage can change it. The book
+//! notes each reader too, which shows those that another journal, or a later state of this one, has had.
 
 mod copies;
 mod stamp;
@@ -12,24 +13,32 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use headwater_book::Fact;
 use headwater_files::create_folder;
 use headwater_format::{Address, Asset};
 use headwater_http::TokenId;
+use tokio::time::{Instant, sleep};
 
+use crate::core::Handle;
 use crate::incoming::Part;
 pub use copies::{begin, why_unknown};
 
 const FOLDER: &str = "readers";
 const DONE: &str = ".done";
+const WEBHOOK: &str = "webhook";
 const UNWRITTEN: &str = "cannot write the journal";
+const LINK_PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Readers {
     folder: PathBuf,
     /// Tells this journal from its partner's, and from a backup of itself.
     pub journal_id: String,
     written: Mutex<HashSet<String>>,
+    entered: Mutex<BTreeSet<Fact>>,
 }
 
 /// One feed, as one token reads it.
@@ -41,12 +50,23 @@ pub struct Reader {
     pub token: TokenId,
 }
 
+impl Reader {
+    fn name(&self) -> String {
+        format!("{}{}", feed_name(self.account, self.part, self.asset), self.token.label())
+    }
+}
+
 impl Readers {
     /// For a wallet that starts.
     pub fn open(journal: &Path, has_partner: bool) -> Result<Self> {
         let folder = journal.join(FOLDER);
         let journal_id = copies::take_up(&folder, has_partner).context(UNWRITTEN)?;
-        Ok(Self { folder, journal_id, written: Mutex::default() })
+        Ok(Self { folder, journal_id, written: Mutex::default(), entered: Mutex::default() })
+    }
+
+    /// Durable on return. Its places are kept elsewhere, so this only gets it into the book.
+    pub fn note_webhook(&self) -> Result<()> {
+        write(&self.folder, WEBHOOK).context(UNWRITTEN)
     }
 
     /// A partner of release 0.8.0 has no id.
@@ -56,9 +76,24 @@ impl Readers {
 
     /// Durable on return. A reader `is_done` once it has sent a cursor after which the settled head has nothing for it.
     pub async fn note(&self, reader: &Reader, is_done: bool) -> Result<()> {
-        let Reader { account, part, asset, token } = reader;
-        let (feed, done) = (feed_name(*account, *part, *asset), if is_done { DONE } else { "" });
-        self.write_once(format!("{feed}{}{done}", token.label())).await
+        self.write_once(reader.name() + if is_done { DONE } else { "" }).await
+    }
+
+    /// Has the book note the reader. Only its first request waits for that, and only briefly: a reader
+    /// that got no page would be just as unknown to a move.
+    pub async fn enter(&self, reader: &Reader, core: &Handle) {
+        let Some(fact) = in_book(&reader.name()) else { return };
+        let entered = || self.entered.lock().unwrap_or_else(PoisonError::into_inner);
+        if entered().contains(&fact) {
+            return;
+        }
+        let deadline = Instant::now() + LINK_PATIENCE;
+        while core.inspect(move |it| it.enter_reader(fact)).await == Some(false)
+            && Instant::now() < deadline
+        {
+            sleep(PAUSE).await;
+        }
+        entered().insert(fact);
     }
 
     async fn write_once(&self, fact: String) -> Result<()> {
@@ -84,6 +119,17 @@ fn feed_name(account: Address, part: Part, asset: Option<Asset>) -> String {
     };
     let asset = asset.map_or("all".into(), |it| it.0.to_string());
     format!("{account},sub={sub},asset={asset},token=")
+}
+
+/// None if that is no reader's name. An account may have very many sub-accounts, so a token's feeds of
+/// single ones share a fact.
+fn in_book(name: &str) -> Option<Fact> {
+    if name == WEBHOOK {
+        return Some(Fact::reader(name));
+    }
+    let (account, rest) = name.strip_suffix(DONE).unwrap_or(name).split_once(",sub=")?;
+    let rest = rest.trim_start_matches(|it: char| it.is_ascii_digit());
+    Some(Fact::reader(&format!("{account},sub={rest}")))
 }
 
 /// Durable on return.
@@ -120,6 +166,11 @@ impl Facts {
     /// The rest of each fact that starts so.
     fn after<'a>(&'a self, start: &'a str) -> impl Iterator<Item = &'a str> {
         self.0.range(start.to_owned()..).map_while(move |fact| fact.strip_prefix(start))
+    }
+
+    /// Their readers, as the book notes them.
+    pub fn in_book(&self) -> BTreeSet<Fact> {
+        self.0.iter().filter_map(|name| in_book(name)).collect()
     }
 
     pub fn has_reader_of(&self, account: Address) -> bool {

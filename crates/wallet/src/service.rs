@@ -6,22 +6,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use headwater_book::{Config, Effects, Role, Task};
+use headwater_book::{Config, Effects, Role, Signer, Task};
 use headwater_http::{Server, on_hangup};
 use tokio::sync::watch;
 use tracing::error;
 
+use crate::arrival::FeedStart;
 use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
 use crate::plain_cursors::PlainCursors;
-use crate::readers::Readers;
+use crate::readers::{Facts, Readers};
 use crate::routes::{room, router};
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::turns::Turns;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{EarlierHeads, Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
+use crate::{Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -42,6 +43,9 @@ pub struct Service {
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let (by_name, listed) = (setup.addresses(), setup.listed());
+        let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
+        setup.require_mark().await?;
+        let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
             path,
             journal: folder,
@@ -55,10 +59,15 @@ impl Service {
             feed_starts,
             remotes,
         } = setup;
-        let earlier_formers = EarlierHeads::read(&folder)?.formers;
-        let account = |(name, signer): (&String, _)| {
-            let feed_from = feed_starts.get(name).copied().unwrap_or(0);
-            (name.clone(), Account::new(signer, head, feed_from, &earlier_formers))
+        for (name, signer) in &mut signers {
+            let is_new = new_accounts.contains(name);
+            // Its cache may just have been set aside.
+            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&folder, signer)?;
+            earlier.drop_old_since(signer, is_new);
+        }
+        let account = |(name, signer): (&String, &Signer)| {
+            let start = FeedStart::new(&folder, signer.address, feed_starts.get(name).copied());
+            (name.clone(), Account::new(signer, head, start))
         };
         let accounts = signers.iter().map(account).collect();
         let role = if remotes.partner.is_some() { Role::Standby } else { Role::Service };
@@ -70,11 +79,6 @@ impl Service {
             reloaded.send_replace(new);
             Ok(())
         })?;
-        let (mut journal, contents) = Journal::open(&folder, head, &listed)?;
-        // Its cache may just have been set aside.
-        for (_, signer) in signers.iter_mut().filter(|it| !new_accounts.contains(it.0)) {
-            signer.lacks_old_ids = crate::moving::lacks_ids_of(&folder, signer)?;
-        }
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&folder, &mut damage)?;
         delivered.upgrade(&by_name, contents.old_addresses.iter().copied())?;
@@ -82,6 +86,9 @@ impl Service {
         let mut formers = signers.values().flat_map(|signer| &signer.formers);
         formers.try_for_each(|former| sub_accounts.drop_all_tokens(*former))?;
         let readers = Readers::open(&folder, role == Role::Standby)?;
+        if remotes.borrow().webhook.is_some() {
+            readers.note_webhook()?;
+        }
         keys::remember(&folder, &by_name, &mut damage)?;
         if let Some(why) = learnt::recall(&folder, &verifier)? {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
@@ -98,6 +105,10 @@ impl Service {
             contents,
             keeper,
         )?;
+        core.wallet().set_earlier_formers(earlier.formers);
+        for reader in Facts::of([folder.as_path()])?.in_book() {
+            core.wallet().enter_reader(reader);
+        }
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_tokens_from(&path)?;
         let access = server.access().clone();

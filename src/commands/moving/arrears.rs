@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use headwater_files::fingerprint;
 use headwater_format::{Address, Asset, Entry, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::{Archive, Chain};
@@ -13,19 +14,40 @@ use super::carrier::Load;
 use super::estate::Estate;
 use crate::commands::deposit;
 
+/// What becomes of balances that a move never brought into a head where the wallet then ran.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Arrears {
+    /// This move brings them too.
+    Bring,
+    /// You have paid them in by hand, or will.
+    Drop,
+}
+
 impl Estate {
     /// Adds that to the balances. Only the `journals` of this head know to whom it is owed.
     pub async fn add_arrears(
         &mut self,
         (journals, archive): (&[PathBuf], Option<&Path>),
-        owner: PublicKey,
+        (owner, choice): (PublicKey, Option<Arrears>),
         ledger: &LedgerClient,
     ) -> Result<()> {
-        for debt in self.debts_in(journals, owner)? {
+        let mut debts = self.debts_in(journals)?;
+        for debt in self.undecided.extract_if(.., |it| it.accounts[0].owner == owner) {
+            let choice = choice.with_context(|| {
+                format!(
+                    "an earlier move NEVER brought what {} had in head {}, and a wallet has run since. \
+                     Add --arrears bring, or if you have paid that in yourself, --arrears drop",
+                    debt.accounts[0],
+                    fingerprint(debt.old_head)
+                )
+            })?;
+            debts.extend((choice == Arrears::Bring).then_some(debt));
+        }
+        for debt in debts {
             // Signposts are set last.
             let has_arrived =
                 |it: &Address| self.records.contains_key(&it.signpost(debt.old_head.tag()));
-            if debt.accounts[0].owner != owner
+            if !self.owners.contains(&debt.accounts[0].owner)
                 || debt.old_head == self.head()
                 || debt.accounts.iter().any(has_arrived)
                 || self.unfinished.contains(&debt)
@@ -41,23 +63,24 @@ impl Estate {
     }
 
     /// A move notes its debts just before its marks. For one that stopped earlier, all is still due.
-    fn debts_in(&mut self, journals: &[PathBuf], owner: PublicKey) -> Result<Vec<Debt>> {
+    fn debts_in(&mut self, journals: &[PathBuf]) -> Result<Vec<Debt>> {
         let (mut debts, mut has_served) = (Vec::new(), false);
         for journal in journals {
             debts.extend(Debt::all_in(journal)?);
             has_served |= has_run(journal)?;
         }
         for journal in journals {
-            for Due { account, key, debt } in EarlierHeads::read(journal)?.due {
+            for Due { account, key, debt, mut undecided } in EarlierHeads::read(journal)?.due {
                 self.due_keys.insert(account, key);
                 let has_begun = debts.iter().any(|it| it.accounts.contains(&account))
                     || self.records.keys().any(|it| it.is_signpost_of(account));
-                match has_served {
-                    _ if has_begun || account.owner != owner => {}
-                    // The firm may have paid the balances in by hand.
-                    true => self.never_moved.extend(debt.balances.first().map(|_| account)),
-                    false => debts.push(debt),
+                if has_begun {
+                    continue;
                 }
+                let is_in_doubt = has_served && !debt.balances.is_empty();
+                if is_in_doubt { &mut undecided } else { &mut debts }.push(debt);
+                undecided.retain(|it| !self.undecided.contains(it));
+                self.undecided.extend(undecided);
             }
         }
         Ok(debts)

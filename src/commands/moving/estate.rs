@@ -1,4 +1,4 @@
-//! What an owner had in a head that has settled.
+//! What a wallet's owners had in a head that has settled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -16,24 +16,23 @@ use crate::output::Output;
 pub struct Estate {
     pub manifest: Manifest,
     pub snapshot: u64,
+    /// All that the wallet lists. A move notes what is due to each, as only its journal may be left.
+    pub owners: BTreeSet<PublicKey>,
     pub sums: BTreeMap<(Address, Asset), u64>,
-    /// Of every owner that the wallet lists.
     pub records: Records,
     /// The moves into this head that its end has cut short.
     pub unfinished: Vec<Debt>,
     /// The keys that moves into this head were to set.
     pub due_keys: BTreeMap<Address, Option<PublicKey>>,
-    /// Accounts that a wallet has served here though their move had not begun.
-    pub never_moved: BTreeSet<Address>,
-    /// As `sums`, for the wallet's other owners.
-    others_sums: BTreeMap<(Address, Asset), u64>,
+    /// See [`Due::undecided`]. Each is for one account.
+    pub undecided: Vec<Debt>,
 }
 
 impl Estate {
     pub async fn read(
         (data, archive): (Option<&Path>, Option<&Path>),
         verifier: &Verifier,
-        (owner, listed): (PublicKey, &[Address]),
+        listed: &[Address],
         out: Output,
     ) -> Result<Self> {
         let archive = archive.map(Archive::open_after_gaps).transpose().context("--archive")?;
@@ -71,32 +70,29 @@ impl Estate {
                 *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
             }
         }
-        let (sums, others_sums) = sums.into_iter().partition(|it| it.0.0.owner == owner);
-        let records = owners.into_iter().flat_map(|it| state.records_of(it)).collect();
-        let (snapshot, (unfinished, due_keys, never_moved)) = (last.number, Default::default());
-        Ok(Self {
-            manifest,
-            snapshot,
-            sums,
-            records,
-            unfinished,
-            due_keys,
-            never_moved,
-            others_sums,
-        })
+        let records = owners.iter().flat_map(|it| state.records_of(*it)).collect();
+        let (snapshot, (unfinished, due_keys, undecided)) = (last.number, Default::default());
+        Ok(Self { manifest, snapshot, owners, sums, records, unfinished, due_keys, undecided })
     }
 
-    /// For accounts of any of the wallet's owners.
     pub fn due_to(&self, accounts: impl Iterator<Item = Address>) -> Vec<Due> {
-        let due = |account: Address| {
-            let (mut debt, others) = (self.debt_to(&[account]), self.others_sums.iter());
-            let others =
-                others.map(|(&(address, asset), &amount)| Entry { amount, address, asset });
-            debt.balances
-                .extend(others.filter(|it| it.amount > 0 && it.address.account() == account));
-            Due { account, key: self.last_key(account), debt }
+        let due = |account: Address| Due {
+            account,
+            key: self.last_key(account),
+            debt: self.debt_to(&[account]),
+            undecided: self
+                .undecided
+                .iter()
+                .filter(|it| it.accounts == [account])
+                .cloned()
+                .collect(),
         };
         accounts.map(due).collect()
+    }
+
+    /// From this head, and from the earlier ones from which these accounts never arrived whole.
+    pub fn departures(&self, accounts: &[Address]) -> Vec<Departure> {
+        accounts.iter().map(|it| (self.head(), *it)).chain(self.inherited(accounts)).collect()
     }
 
     /// One for each address and asset. An open offer counts as its maker's.
@@ -119,8 +115,7 @@ impl Estate {
         [account.signpost(self.head().tag())].into_iter().chain(earlier)
     }
 
-    /// The earlier heads from which these accounts never arrived whole.
-    pub fn inherited(&self, accounts: &[Address]) -> Vec<Departure> {
+    fn inherited(&self, accounts: &[Address]) -> Vec<Departure> {
         let own = self
             .unfinished
             .iter()

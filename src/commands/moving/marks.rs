@@ -7,7 +7,8 @@ use headwater_client::api::Unspent;
 use headwater_client::wallet::{body_with_change, select_coins};
 use headwater_files::fingerprint;
 use headwater_format::{
-    self as format, Address, Asset, HeadId, HeadView, Operation, PublicKey, SecretKey, Transfer,
+    self as format, Address, Asset, Hash, HeadId, HeadView, Operation, PublicKey, SecretKey,
+    Transfer,
 };
 use headwater_ledger_net::{LedgerClient, Views};
 use headwater_wallet::{MarkReader, MoveMark};
@@ -28,8 +29,8 @@ pub struct Marks<'a> {
     pub old_head: HeadId,
     pub target: HeadId,
     pub departures: Vec<Departure>,
-    /// Any other account arrives in a head with no deposit, and may then pay ids there.
-    pub with_money: BTreeSet<Address>,
+    /// The heads in which the operator says that the accounts have paid no id.
+    pub unused: &'a [HeadId],
 }
 
 /// Marks that [`Marks::check`] has found no obstacle to, and the heads that their accounts never reached.
@@ -73,10 +74,17 @@ impl<'a> Marks<'a> {
         let mut void = BTreeSet::new();
         for Found { departure, rivals, .. } in found {
             for head in rivals {
-                let is_void = self.with_money.contains(&departure.1)
-                    && !traces.funded.contains(&head)
-                    && self.ledger.settled_header(head).await?.is_some();
-                ensure!(is_void, moved_elsewhere(departure, head));
+                let last = self.ledger.settled_header(head).await?;
+                let last = last.filter(|_| !traces.funded.contains(&head));
+                let last = last.with_context(|| moved_elsewhere(departure, head))?;
+                // An account needs no deposit of the move's to pay ids there, but it needs a record.
+                let has_records = last.accounts_root().is_some_and(|it| it != Hash::default());
+                ensure!(
+                    !has_records || self.unused.contains(&head),
+                    "{}. Only if no wallet or command has used these accounts there, you can add \
+                     --unused {head} instead",
+                    moved_elsewhere(departure, head)
+                );
                 void.insert(head);
             }
         }
@@ -228,7 +236,7 @@ fn moved_elsewhere((from, account): Departure, to: HeadId) -> String {
     let [from, to] = [from, to].map(fingerprint);
     format!(
         "the main ledger shows that {account} has moved from head {from} into another head, {to}. Its \
-         balances are there: once that head has settled, move from it, with its data and the \
+         balances or ids may be there: once that head has settled, move from it, with its data and the \
          journal that was made for it"
     )
 }

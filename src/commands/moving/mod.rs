@@ -10,15 +10,17 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use headwater_files::read_key;
-use headwater_format::{Address, Amounts, Asset, Entry, PublicKey, Rekey, SecretKey, Sum};
+use headwater_format::{Address, Amounts, Asset, Entry, HeadId, PublicKey, Rekey, SecretKey, Sum};
 use headwater_ledger_net::Views;
 use headwater_wallet::{Outlook, Setup};
 use serde_json::json;
 use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, Member, journal_beside, within};
+use super::revocation::{self, Revoking};
 use super::{deposit, rekey};
 use crate::output::Output;
+use arrears::Arrears;
 use carrier::Carrier;
 use estate::Estate;
 use marks::Marks;
@@ -29,7 +31,7 @@ pub struct Args {
     /// The secret key of the accounts' owner, which the old head has paid.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
     key: PathBuf,
-    /// Your own node's data folder in the old head, or a copy. Nothing there is changed.
+    /// A member's data folder in the old head, or a copy. Nothing there is changed.
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// An archive of the old head that starts at snapshot 1, or where --data ends.
@@ -44,6 +46,12 @@ pub struct Args {
     /// Release 0.8.0 has not moved these accounts out of the old head, so do not search the main ledger for that.
     #[arg(long)]
     first_move: bool,
+    /// An earlier move into this head stopped before its deposit, and no wallet or command has used the accounts there.
+    #[arg(long, value_name = "HEAD_ID")]
+    unused: Vec<HeadId>,
+    /// What to do about balances that an earlier move never brought into the old head.
+    #[arg(long, value_name = "CHOICE")]
+    arrears: Option<Arrears>,
     /// Where this command keeps what it has signed [default: the key file's name, with .journal added].
     #[arg(long, env = "HEADWATER_JOURNAL", value_name = "FOLDER")]
     journal: Option<PathBuf>,
@@ -60,9 +68,9 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let accounts: Vec<_> = own.iter().map(|it| it.1).collect();
     ensure!(!accounts.is_empty(), "--key is the owner key of none of the wallet's accounts");
     let sources = (args.data.as_deref(), args.archive.as_deref());
-    let mut estate = Estate::read(sources, &setup.verifier, (owner, &setup.listed()), out).await?;
+    let mut estate = Estate::read(sources, &setup.verifier, &setup.listed(), out).await?;
     let ledger = setup.verifier.ledger()?;
-    estate.add_arrears((&args.after, sources.1), owner, ledger).await?;
+    estate.add_arrears((&args.after, sources.1), (owner, args.arrears), ledger).await?;
     let (old_head, member) = (estate.head(), Member::of_wallet(setup).await?);
     for (asset, _) in total(&estate.balances(|it| accounts.contains(it))).iter() {
         let unit = estate.manifest.unit(asset);
@@ -77,18 +85,28 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let mut leaving =
         Vec::from_iter(begun.filter(|it| it.owner == owner && !accounts.contains(it)));
     leaving.extend(&accounts);
-    let own_departures = leaving.iter().map(|it| (old_head, *it));
-    let departures = own_departures.chain(estate.inherited(&leaving)).collect();
-    let with_money = estate.balances(|_| true).iter().map(|it| it.address.account()).collect();
-    let marks = Marks { ledger, owner, old_head, target: setup.head, departures, with_money };
-    let marks = marks.check(args.first_move, out).await?;
+    let marks_of = |owner, accounts: &[Address]| {
+        let (departures, unused) = (estate.departures(accounts), &args.unused[..]);
+        Marks { ledger, owner, old_head, target: setup.head, departures, unused }
+    };
+    let marks = marks_of(owner, &leaving).check(args.first_move, out).await?;
+    // The wallet's ids have gone wherever any of its accounts has.
+    for (_, account) in &others {
+        marks_of(account.owner, &[*account]).check(true, out).await?;
+    }
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
-    let pockets = estate.balances(|_| true).iter().map(|it| (it.address, it.asset)).collect();
+    let balances = estate.balances(|it| it.owner == owner);
+    let pockets = balances.iter().map(|it| (it.address, it.asset)).collect();
+    let mut unaccounted = accounts.clone();
+    unaccounted.retain(|it| {
+        let is_owed = estate.unfinished.iter().any(|debt| debt.accounts.contains(it));
+        !is_owed && args.arrears != Some(Arrears::Drop)
+    });
     let outlook = setup
         .follow(
             (old_head, &estate.records, &pockets),
             (&folders, estate.due_to(setup.addresses().into_values())),
-            &args.credited,
+            (&args.credited, &unaccounted),
         )
         .await?;
     let set_signposts = async |account| {
@@ -103,7 +121,11 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         let last = estate.last_key(account);
         let present = first_rekey(&member, &key, (account, last), out).await?;
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
-        if within(HEAD_TIMEOUT, asking).await? {
+        let has_moved = within(HEAD_TIMEOUT, asking).await?;
+        if last != account.account {
+            replaced.push((Rekey { account, key: present, book: None }, has_moved));
+        }
+        if has_moved {
             set_signposts(account).await?;
             continue;
         }
@@ -122,14 +144,12 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
              have been replaced. Run `headwater rekey {account} --no-key`, then this command, and \
              then give the account its key"
         );
-        if last != account.account {
-            replaced.push(account);
-        }
         unmoved.push(account);
     }
-    for account in replaced {
-        setup.require_no_early_spend(account).await?;
+    for (change, has_moved) in &replaced {
+        setup.require_no_early_spend(change.account, *has_moved).await?;
     }
+    setup.open_feeds(&accounts)?;
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     // The marks say whether ids that were tried in another head may be used in this one.
@@ -152,11 +172,25 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     debts.iter().try_for_each(|it| it.note(&setup.journal))?;
     let placing = marks.place(&key, Views::new(ledger, &member.verifier.manifest(), owner), out);
     deposit::in_time(Instant::now() + ledger_patience, placing).await?;
+    setup.note_marks()?;
     setup.adopt_old_ids(HEAD_TIMEOUT).await?;
     for debt in debts {
         carrier.carry(debt.balances).await?;
         for account in debt.accounts {
             set_signposts(account).await?;
+        }
+    }
+    // Releases before 0.9.0 replaced a key only in its head.
+    for (change, _) in replaced.into_iter().filter(|it| revocation::is_due(it.0)) {
+        let manifest = member.verifier.manifest();
+        let revoking = Revoking::by_owner(
+            (&key, None),
+            change.account,
+            manifest.ledger,
+            manifest.terms.dispute_fee,
+        );
+        if let Err(why) = revoking.finish_at(Ok(ledger.clone()), Some(ledger_patience), out).await {
+            tracing::warn!("{why:#}");
         }
     }
     let names = [own, others].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
@@ -175,7 +209,8 @@ fn report(
     outlook: Outlook,
     out: Output,
 ) {
-    let [carried, rest] = [true, false].map(|is| estate.balances(|it| moved.contains(it) == is));
+    let [carried, rest] = [true, false]
+        .map(|is| estate.balances(|it| it.owner == moved[0].owner && moved.contains(it) == is));
     let [(amount, assets), (rest_amount, rest_assets)] = [total(&carried), total(&rest)]
         .map(|sums| (sums.of(Asset::COIN), estate.manifest.other_sums(&sums)));
     let (count, snapshot, all) = (carried.len(), estate.snapshot, Sum::list(amount, &assets));
@@ -192,12 +227,6 @@ fn report(
                  made, given as --after, says to whom. For a move by release 0.8.0 that paid nothing back, \
                  move from the head before instead, with --first-move";
     }
-    for account in &estate.never_moved {
-        text += &format!(
-            "\nan earlier move NEVER brought what {account} had into the old head, where the wallet then \
-             ran. Unless you paid that in yourself, it is still its owner's on the main ledger"
-        );
-    }
     if !others.is_empty() {
         text +=
             &format!("\nNOT moved, as they need their own owner's --key: {}", others.join(", "));
@@ -206,7 +235,7 @@ fn report(
         "earlier_head": estate.head(), "snapshot": snapshot, "accounts": own, "not_moved": others,
         "balances": count, "amount": amount.to_string(), "assets": assets,
         "at_other_addresses": { "amount": rest_amount.to_string(), "assets": rest_assets },
-        "old_journal_is_stale": outlook.is_stale, "never_moved_before": estate.never_moved,
+        "old_journal_is_stale": outlook.is_stale,
     });
     out.result(&value, format_args!("{text}{outlook}"));
 }

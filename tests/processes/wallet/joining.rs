@@ -34,3 +34,32 @@ async fn an_account_that_commands_have_paid_from_brings_its_ids_once_its_owner_m
     firm.until(post, path, &order, |it| it["status"] == "saved").await;
     assert_eq!(firm.received().await.into_keys().collect::<Vec<_>>(), ["bonus", "invoice", "wage"]);
 }
+
+#[tokio::test]
+async fn a_wallet_that_runs_on_after_its_book_is_closed_pays_no_id_again() {
+    let firm = Firm::start(FUNDS).await;
+    let (desk, old) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let paid = firm.pay("invoice", 5).await;
+    let new = desk.account("new", 100).await;
+    firm.run_in(0, &format!("rekey {old} --book {new} --key {}", firm.owner_key())).unwrap();
+    // It still has a good key, and may not have seen the change yet.
+    firm.submit("water", 5).await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    let heir = firm.serve("heir", &config, super::firm::init).await;
+    assert_eq!(heir.pay("invoice", 5).await["transfer"], paid["transfer"]);
+    for id in ["water", "rent"] {
+        assert_eq!(heir.pay(id, 5).await["from"], json!(new));
+    }
+    firm.status_when(|it| it["role"] == "replaced").await;
+    assert_eq!(firm.submit("invoice", 5).await["transfer"], paid["transfer"]);
+    for id in ["water", "rent"] {
+        let again = firm.submit(id, 5).await;
+        assert!(again["final"] != true || again["from"] == json!(new), "{again}");
+    }
+    heir.pay("last", 5).await;
+    assert_eq!(
+        Vec::from_iter(firm.received().await.into_keys()),
+        ["invoice", "last", "rent", "water"]
+    );
+}

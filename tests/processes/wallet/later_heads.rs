@@ -10,7 +10,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::feeds::{listed, names};
-use super::firm::{FUNDS, Firm, dead_url, init};
+use super::firm::{FUNDS, Firm, Service, dead_url, init};
 use super::liar::{Liar, Lie};
 use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use crate::support::*;
@@ -55,6 +55,10 @@ async fn a_replaced_key_has_nothing_credited_that_it_took_back_before_the_move()
     );
     config["accounts"]["desk"]["feed_from"] = json!(refusal.split('"').nth(1).unwrap());
     let wallet = firm.serve("next", &config, |home: &Path| _ = run(home, &command)).await;
+    let standby = firm.home_with("standby", &firm.config_in(1));
+    assert_fails(&standby, "wallet init --after ../first/journal", "feed_from");
+    // The journal keeps what the file has lost.
+    wallet.restart_with(&firm.config_in(1)).await;
     assert_eq!(
         names(&listed(&wallet, &mut "0".into()).await),
         [format!("moved from head {:.16}", firm.head(0).to_string())]
@@ -105,7 +109,6 @@ async fn firm_with_a_stolen_former_address() -> Firm {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a bare journal gives an old former address a feed")]
 async fn an_old_former_address_has_no_feed_in_a_journal_made_without_the_old_one() {
     let firm = firm_with_a_stolen_former_address().await;
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
@@ -115,7 +118,48 @@ async fn an_old_former_address_has_no_feed_in_a_journal_made_without_the_old_one
     let wallet = firm.serve("bare", &firm.config_in(1), |home| _ = run(home, "wallet init")).await;
     wallet.status_when(|it| it["role"] == "paying").await;
     let items = listed(&wallet, &mut "0".into()).await;
-    assert!(items.is_empty(), "known issue: a bare journal gives an old former address a feed");
+    assert_eq!(items, [] as [Value; 0]);
+}
+
+#[tokio::test]
+async fn an_old_former_address_has_no_feed_if_it_is_listed_again_late() {
+    let firm = firm_with_a_stolen_former_address().await;
+    let mut config = firm.config_in(1);
+    config["accounts"]["desk"]["former"] = json!([]);
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &config, after).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    wallet.restart_with(&firm.config_in(1)).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+}
+
+/// Serves a journal for the next head whose book has adopted nothing, less the parts that are `lost`.
+async fn serve_unadopted(firm: &Firm, lost: &[&str]) -> Service {
+    let mut config = firm.config_in(1);
+    config["members"][0]["url"] = json!(dead_url().await);
+    let home = firm.home_with("unheard", &config);
+    tokio::task::spawn_blocking(move || run(&home, "wallet init --after ../first/journal"))
+        .await
+        .unwrap();
+    let damage = |home: &Path| {
+        std::fs::rename(home.join("../unheard/journal"), home.join("journal")).unwrap();
+        for part in lost {
+            std::fs::rename(home.join("journal").join(part), home.join(part)).unwrap();
+        }
+    };
+    firm.serve("next", &firm.config_in(1), damage).await
+}
+
+/// The file that a journal of release 0.8.0 lacks.
+const NOT_IN_0_8: &str = "earlier-heads";
+
+#[tokio::test]
+async fn an_old_former_address_has_no_feed_in_a_journal_that_release_0_8_has_made() {
+    let firm = firm_with_a_stolen_former_address().await;
+    let wallet = serve_unadopted(&firm, &[NOT_IN_0_8]).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
 }
 
 #[tokio::test]
@@ -155,19 +199,19 @@ async fn a_second_move_keeps_the_doubt_about_an_account_that_joined_late() {
 
 #[tokio::test]
 async fn a_cache_that_is_lost_before_the_adoption_pays_no_old_id_again() {
-    let (made, (firm, mut config, _)) = (Time::now(), firm_of_two_heads().await);
+    pays_no_old_id_without(&["cache"]).await;
+}
+
+#[tokio::test]
+async fn a_journal_of_release_0_8_that_has_lost_its_cache_pays_no_old_id_again() {
+    pays_no_old_id_without(&["cache", NOT_IN_0_8]).await;
+}
+
+async fn pays_no_old_id_without(lost: &[&str]) {
+    let (made, (firm, ..)) = (Time::now(), firm_of_two_heads().await);
     settle(&firm).await;
     firm.stop_at_the_end().await;
-    config["members"][0]["url"] = json!(dead_url().await);
-    let home = firm.home_with("unheard", &config);
-    tokio::task::spawn_blocking(move || run(&home, "wallet init --after ../first/journal"))
-        .await
-        .unwrap();
-    let damage = |home: &Path| {
-        std::fs::rename(home.join("../unheard/journal"), home.join("journal")).unwrap();
-        std::fs::remove_dir_all(home.join("journal/cache")).unwrap();
-    };
-    let wallet = firm.serve("next", &firm.config_in(1), damage).await;
+    let wallet = serve_unadopted(&firm, lost).await;
     for id in ["wage", "not-in-the-file-of-orders"] {
         let mut order = firm.order(id, 250);
         order["created_at"] = json!(made);
@@ -202,11 +246,11 @@ async fn a_since_of_the_old_head_lets_no_member_hide_income_in_the_next() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a journal of 0.8.0 honours an old since")]
 async fn an_old_since_hides_no_income_from_a_journal_that_release_0_8_has_made() {
-    let as_of_0_8 = |home: &Path| std::fs::remove_file(home.join("journal/earlier-heads")).unwrap();
+    let as_of_0_8 =
+        |home: &Path| std::fs::remove_file(home.join("journal").join(NOT_IN_0_8)).unwrap();
     let items = feed_with_an_old_since(as_of_0_8).await;
-    assert!(items.len() == 1, "known issue: a journal of 0.8.0 honours an old since");
+    assert_eq!(names(&items), ["received"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -258,4 +302,52 @@ async fn new_money_is_received_from_an_address_that_was_former_before_the_move()
     let has_it = |it: &Value| it["payments"][0]["amount"] == "500";
     wallet.until(Method::GET, "/v1/incoming", &Value::Null, has_it).await;
     assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
+}
+
+/// As in a book that release 0.8.0 has begun.
+#[tokio::test]
+async fn an_old_former_address_has_no_feed_though_no_fact_in_the_book_names_it() {
+    let mut firm = firm_with_heads(2).await;
+    let (old, mut config) =
+        (Address::owner_only(new_key(&firm, "old.key").public()), firm.config_in(1));
+    config["accounts"]["desk"] = json!({ "key": "../old.key" });
+    let thiefs = firm.serve("thiefs", &config, init).await;
+    thiefs.pay("any", 1).await;
+    thiefs.process.stop().await.unwrap();
+    let key = firm.folder.path().join("old.key");
+    firm.run_in(1, &format!("rekey {old} --book {} --key {}", firm.account, key.display()))
+        .unwrap();
+    firm.net.pay(NEXT, Output::new(1000, old)).await.unwrap();
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    firm.config["accounts"]["desk"]["former"] = json!([old]);
+    let first = serve_unadopted(&firm, &[NOT_IN_0_8]).await;
+    first.status_when(|it| it["role"] == "paying").await;
+    let bare = firm.serve("bare", &firm.config_in(1), |home| _ = run(home, "wallet init")).await;
+    bare.status_when(|it| it["role"] == "paying").await;
+    for wallet in [first, bare] {
+        assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+    }
+}
+
+#[tokio::test]
+async fn an_address_that_is_given_up_after_the_move_keeps_its_feed_until_then() {
+    let firm = firm_with_heads(2).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let (old, new) = (firm.account, Address::owner_only(new_key(&firm, "new.key").public()));
+    let mut config = firm.config_in(1);
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &config, after).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    firm.net.pay(NEXT, Output::new(500, old)).await.unwrap();
+    firm.run_in(1, &format!("rekey {old} --book {new} --key {}", firm.owner_key())).unwrap();
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    wallet.restart_with(&config).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    let bare = firm.serve("bare", &config, |home| _ = run(home, "wallet init")).await;
+    bare.status_when(|it| it["role"] == "paying").await;
+    for wallet in [wallet, bare] {
+        assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
+    }
 }

@@ -19,8 +19,10 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
             .await;
         (id, made)
     };
+    let other = firm.serve("other", &firm.config, |home| _ = run(home, "wallet init")).await;
+    other.status_when(|it| it["role"] == "paying").await;
     firm.net.member(member(1)).kill();
-    let before = submit("before").await;
+    let (before, also) = (submit("before").await, submit("also-before").await);
     admin.set_block_ms(headwater_ledger_net::BY_HAND_BLOCK_MS).await.unwrap();
     firm.net.client(member(0)).unwrap().close(firm.head(0)).await.unwrap();
     let settling = || async {
@@ -39,6 +41,15 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
         assert!(is_sent_on(&reply), "{reply}");
     }
     firm.process.stop().await.unwrap();
+
+    // This journal never saw the order.
+    other.stop_at_the_end().await;
+    let without =
+        |home: &Path| _ = run(home, "wallet init --after ../other/journal --credited desk");
+    let unknowing = firm.serve("unknowing", &config, without).await;
+    assert_eq!(send_dated(&unknowing, also.0, None).await["error"]["code"], "pruned");
+    assert_eq!(send_dated(&unknowing, also.0, Some(also.1)).await["code"], "head_settled");
+    unknowing.process.stop().await.unwrap();
 
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
     let next = firm.serve("next", &config, after).await;

@@ -4,12 +4,13 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use headwater_format::{Address, Output, SecretKey};
+use headwater_devnet::wait_for;
+use headwater_format::{Address, Asset, Output, SecretKey};
 use headwater_wallet::Time;
+use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::feeds::listed;
-use super::firm::{Firm, Service};
+use super::firm::{FUNDS, Firm, Service};
 use super::later_heads::{firm_with_heads, new_key, rekeyed_firm};
 use super::liar::{Liar, Lie};
 use super::moves::{ended, in_head};
@@ -45,18 +46,48 @@ async fn history_that_is_said_to_be_gone_hides_no_early_spend() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a refused move leaves a journal that credits a thief")]
 async fn a_wallet_that_starts_after_a_refused_move_credits_no_thief() {
     let firm = firm_with_an_early_spend().await;
     let home = firm.home_with("refused", &firm.config_in(1));
     assert_fails(&home, &firm.move_from(0, "first"), "feed_from");
-    if try_run(&home, "wallet serve --check").is_ok() {
-        let items = listed(&serve_journal_of(&firm, &home, 1).await, &mut "0".into()).await;
-        assert!(
-            items.is_empty(),
-            "known issue: a refused move leaves a journal that credits a thief"
-        );
+    for serve in ["wallet serve --check", "wallet serve"] {
+        assert_fails(&home, serve, "run it again");
     }
+}
+
+#[tokio::test]
+async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
+    let (firm, till) = firm_of_two_owners(2).await;
+    let (file, owner) = (|name| firm.folder.path().join(name), second_owners_key(&firm));
+    let key = new_key(&firm, "new.key").public();
+    firm.run_in(0, &format!("rekey {till} --new-key {key} --key {owner} --only head")).unwrap();
+    let mut config = firm.config.clone();
+    config["accounts"]["till"] = json!({ "key": "../new.key", "address": till });
+    firm.restart_with(&config).await;
+    wind_up(&firm, &firm, 0).await;
+    firm.net.pay(NEXT, Output::new(1000, till)).await.unwrap();
+    let thief = format!("--from {till} --key {} --own-member", file("till.key").display());
+    firm.run_in(1, &format!("pay {} 1000 {thief}", firm.payee)).unwrap();
+
+    let (mut next, command) = (firm.config_in(1), firm.move_from(0, "first"));
+    next["accounts"] = config["accounts"].take();
+    let wallet = firm.serve("next", &next, |home| _ = run(home, &command)).await;
+    let command = command.replace(&firm.owner_key(), &owner);
+    let refusal = try_run(&wallet.home, &command).unwrap_err();
+    let feed = "/v1/incoming?account=till";
+    let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");
+    let is_answer = |it: &Value| is_held(it) || it["payments"].is_array();
+    assert!(is_held(&wallet.until(Method::GET, feed, &Value::Null, is_answer).await));
+
+    // The wallet runs on, and never reads this file.
+    next["accounts"]["till"]["feed_from"] = json!(refusal.split('"').nth(1).unwrap());
+    std::fs::write(wallet.home.join("wallet.toml"), toml::to_string(&next).unwrap()).unwrap();
+    run(&wallet.home, &command);
+    let page =
+        wallet.until(Method::GET, feed, &Value::Null, |it| it["payments"][0].is_object()).await;
+    assert_eq!(page["payments"][0]["kind"], "sweep");
+    let revocation = firm.net.ledger_client().revocation(&till).await.unwrap();
+    assert!(revocation.is_some_and(|it| it.is_final));
 }
 
 async fn interrupt_after_mark(firm: &Firm, home: &Path, command: &str) {
@@ -71,10 +102,18 @@ async fn interrupt_after_mark(firm: &Firm, home: &Path, command: &str) {
     moving.kill().unwrap();
     moving.wait().unwrap();
     admin.set_block_ms(200).await.unwrap();
+    let (ledger, mark) = (firm.net.ledger_client(), firm.account.mark_of_move(firm.head(0)));
+    let is_marked = || async {
+        anyhow::ensure!(
+            !ledger.all_entries(&mark, Asset::COIN).await?.is_empty(),
+            "it has no mark"
+        );
+        Ok(())
+    };
+    wait_for(None, is_marked).await.unwrap();
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a move passes over a head where the wallet has paid")]
 async fn no_id_is_paid_again_from_a_head_that_a_move_has_marked_and_not_funded() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
@@ -87,44 +126,90 @@ async fn no_id_is_paid_again_from_a_head_that_a_move_has_marked_and_not_funded()
     let payee = Address::owner_only(SecretKey::generate().public());
     let order = json!({ "id": "invoice", "to": payee, "amount": "100", "created_at": Time::now() });
     assert_eq!(ended(&second, "/v1/payments", order.clone()).await["status"], "saved");
-    second.process.stop().await.unwrap();
-    firm.close(1).await;
+    wind_up(&firm, &second, 1).await;
     let home = firm.home_with("third", &firm.config_in(2));
-    if try_run(&home, &command).is_ok() {
-        ended(&serve_journal_of(&firm, &home, 2).await, "/v1/payments", order).await;
-    }
-    let paid = firm.net.client(in_head(2)).unwrap().balance(&payee).await.unwrap().amount;
-    assert!(paid == 0, "known issue: a move passes over a head where the wallet has paid");
+    assert_fails(&home, &command, "--unused");
+    run(&home, &firm.move_from(1, "serving-1"));
+    assert_eq!(firm.owned_in(2).await, FUNDS);
+    let report = ended(&serve_journal_of(&firm, &home, 2).await, "/v1/payments", order).await;
+    assert_eq!(report["status"], "saved");
+    assert_eq!(firm.net.client(in_head(2)).unwrap().balance(&payee).await.unwrap().amount, 0);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a move forgets a second owner's older balances")]
-async fn a_second_owners_balances_outlast_two_heads_that_end_before_its_move() {
-    let mut firm = firm_with_heads(4).await;
+async fn a_journal_that_lacks_an_unfinished_moves_debts_does_not_drop_them() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let command = firm.move_from(0, "first");
+    interrupt_after_mark(&firm, &firm.home_with("lost", &firm.config_in(1)), &command).await;
+    run(&firm.home_with("standby", &firm.config_in(1)), "wallet init --after ../first/journal");
+    firm.close(1).await;
+    let home = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&home, &firm.move_from(1, "standby"), "did not finish");
+    run(&home, &format!("{command} --unused {}", firm.head(1)));
+    assert_eq!(firm.owned_in(2).await, FUNDS);
+}
+
+/// With the second owner's account, which has 5000.
+async fn firm_of_two_owners(heads: usize) -> (Firm, Address) {
+    let mut firm = firm_with_heads(heads).await;
     let owner = firm.net.address(member(1)).owner;
     let till = Address::new(owner, Some(new_key(&firm, "till.key").public()));
     firm.net.pay(member(1), Output::new(5000, till)).await.unwrap();
     firm.config["accounts"]["till"] = json!({ "key": "../till.key", "owner": owner });
     firm.restart_with(&firm.config).await;
-    let mut order = firm.order("any", 1);
-    order["account"] = json!("desk");
-    ended(&firm, "/v1/payments", order.clone()).await;
-    firm.close(0).await;
-    (order["id"], order["created_at"]) = (json!("last"), json!(Time(1)));
-    ended(&firm, "/v1/payments", order).await;
-    firm.process.stop().await.unwrap();
-    for (head, from, to) in [(1, "first", "second"), (2, "second", "third")] {
-        run(&firm.home_with(to, &firm.config_in(head)), &firm.move_from(head - 1, from));
-        firm.close(head).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    (firm, till)
+}
+
+fn second_owners_key(firm: &Firm) -> String {
+    firm.net.folder(member(1)).join("funds.key").display().to_string()
+}
+
+/// Closes the head, and stops the wallet once it has seen that.
+async fn wind_up(firm: &Firm, wallet: &Service, head: usize) {
+    firm.close(head).await;
+    let mut order = firm.order(&format!("last-{head}"), 1);
+    (order["account"], order["created_at"]) = (json!("desk"), json!(Time(1)));
+    ended(wallet, "/v1/payments", order).await;
+    wallet.process.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_owners_balances_outlast_two_heads_that_end_before_its_move() {
+    second_owner_moves_after_two_heads(false).await;
+}
+
+#[tokio::test]
+async fn balances_that_may_have_been_paid_in_by_hand_need_a_choice_however_late() {
+    second_owner_moves_after_two_heads(true).await;
+}
+
+async fn second_owner_moves_after_two_heads(has_served: bool) {
+    let (firm, till) = firm_of_two_owners(4).await;
+    let by_second = |command: String| command.replace(&firm.owner_key(), &second_owners_key(&firm));
+    wind_up(&firm, &firm, 0).await;
+    let moving = |home: &Path| _ = run(home, &firm.move_from(0, "first"));
+    if has_served {
+        wind_up(&firm, &firm.serve("second", &firm.config_in(1), moving).await, 1).await;
+    } else {
+        moving(&firm.home_with("second", &firm.config_in(1)));
+        firm.close(1).await;
     }
+    let third = firm.home_with("third", &firm.config_in(2));
+    // The wallet's ids have gone on with the first owner's account.
+    assert_fails(&third, &by_second(firm.move_from(0, "first")), "into another head");
+    run(&third, &firm.move_from(1, "second"));
+    firm.close(2).await;
     let (home, command) =
-        (firm.home_with("fourth", &firm.config_in(3)), firm.move_from(2, "third"));
-    run(&home, &command);
-    let key = firm.net.folder(member(1)).join("funds.key").display().to_string();
-    let report: Value = run(&home, &command.replace(&firm.owner_key(), &key));
-    let balance = firm.net.client(in_head(3)).unwrap().balance(&till).await.unwrap().amount;
-    assert!(
-        balance == 5000 || report["never_moved_before"] == json!([till]),
-        "known issue: a move forgets a second owner's older balances"
-    );
+        (firm.home_with("fourth", &firm.config_in(3)), by_second(firm.move_from(2, "third")));
+    if has_served {
+        assert_fails(&home, &command, "NEVER brought");
+        run(&home, &format!("{command} --arrears bring"));
+    } else {
+        run(&home, &firm.move_from(2, "third"));
+        run(&home, &command);
+    }
+    assert_eq!(firm.net.client(in_head(3)).unwrap().balance(&till).await.unwrap().amount, 5000);
 }

@@ -1,10 +1,11 @@
 //! No journal follows a head unless it is known that the firm has had all its income there.
 
+use headwater_files::{Readers, write_new};
 use headwater_format::Output;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{Firm, Service};
+use super::firm::{Firm, Service, dead_url};
 use super::next_heads::{firm_of_two_heads, settle};
 use crate::support::*;
 
@@ -101,16 +102,42 @@ async fn a_replaced_key_does_not_come_back_for_want_of_an_archive() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a move does not know a wallet that is no partner")]
 async fn no_payment_is_left_behind_by_the_reader_of_a_second_wallet_that_is_no_partner() {
     let (firm, config, _) = firm_of_two_heads().await;
     let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
     read_to_the_end(&other, "").await;
+    other.pay("after-the-reader", 1).await;
     firm.net.pay(member(1), Output::new(250, firm.account)).await.unwrap();
     settle(&firm).await;
     firm.stop_at_the_end().await;
-    let made = try_run(&firm.home_with("next", &config), INIT);
-    assert!(made.is_err(), "known issue: a move does not know a wallet that is no partner");
+    assert_both_fail(&firm, "refused", "the book notes a reader");
+    other.stop_at_the_end().await;
+    let (home, both) =
+        (firm.home_with("next", &config), format!("{INIT} --after ../second/journal"));
+    assert_fails(&home, &both, "a reader of /v1/incoming");
+    other.crash().await;
+    other.pay_old("later", 1).await;
+    read_to_the_end(&other, "").await;
+    other.process.stop().await.unwrap();
+    run(&home, &both);
+}
+
+#[tokio::test]
+async fn a_journal_that_is_rolled_back_hides_no_reader() {
+    let (firm, ..) = firm_of_two_heads().await;
+    // Moving a folder changes nothing about those in it, and so stands in for a disk's snapshot.
+    let rename = |from: &str, to: &str| std::fs::rename(firm.home.join(from), firm.home.join(to));
+    firm.crash_and(|home| {
+        rename("journal", "snapshot").unwrap();
+        run(home, "wallet init");
+    })
+    .await;
+    read_to_the_end(&firm, "").await;
+    firm.pay("after-the-reader", 1).await;
+    firm.crash_and(|_| rename("journal", "lost").and(rename("snapshot", "journal")).unwrap()).await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "the book notes a reader");
 }
 
 #[tokio::test]
@@ -159,4 +186,18 @@ async fn a_standby_follows_a_move_though_nobody_has_read_an_empty_sub_account() 
     assert_fails(&standby, INIT, "has asked for");
     run(&firm.home_with("next", &config), &firm.move_from(0, "first"));
     run(&standby, INIT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_wallets_webhook_holds_up_a_move_that_lacks_its_journal() {
+    let (firm, ..) = firm_of_two_heads().await;
+    let mut config = firm.config.clone();
+    config["webhook"] = json!({ "url": dead_url().await, "secret_file": "../secret" });
+    let secret = format!("whsec_{}", "A".repeat(32));
+    write_new(&firm.folder.path().join("secret"), secret, Readers::OwnerOnly).unwrap();
+    let other = firm.serve("second", &config, |home| _ = run(home, "wallet init")).await;
+    other.pay("after-the-start", 1).await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "the book notes a reader");
 }

@@ -8,8 +8,8 @@ use headwater_format::{Address, HeadId};
 use headwater_mutants::mutant;
 
 use super::{Cache, HEARSAY, Rows, for_each_record};
-use crate::memory::{Memory, Progress};
-use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
+use crate::memory::{MAX_FACTS, Memory, Progress};
+use crate::{Ending, Fact, IdHash, Origin, Record, Source, Task, Unpaid};
 
 /// What a cache can tell a journal that follows it.
 pub struct Coverage {
@@ -20,7 +20,38 @@ pub struct Coverage {
     pub follows_a_head: bool,
 }
 
+/// What a cache knows of the heads before its own, and of addresses that were given up.
+pub struct Past {
+    /// 0 if it does not know when the head before settled.
+    pub settled_ms: u64,
+    /// The others of which it has ids, or its book adopts some.
+    pub heads: BTreeSet<HeadId>,
+    /// Those that an operator has listed as former in an earlier head, and those in any.
+    pub earlier_formers: Vec<Address>,
+    pub all_formers: Vec<Address>,
+}
+
 impl<R: Rows> Cache<R> {
+    pub fn past(&self) -> io::Result<Past> {
+        let (its, sources) = (self.memory()?.unwrap_or_default(), self.sources()?);
+        let formers = sources.iter().filter(|it| it.1.listed_heir.is_some());
+        let formers = Vec::from_iter(formers.filter_map(|it| it.0.scope()));
+        let earlier = formers.iter().filter(|it| it.head != its.head);
+        let heads = sources.iter().filter_map(|it| Some(it.0.scope()?.head));
+        Ok(Past {
+            settled_ms: its.earlier_settled_ms,
+            heads: heads.filter(|it| *it != its.head).collect(),
+            earlier_formers: earlier.map(|it| it.account).collect(),
+            all_formers: formers.iter().map(|it| it.account).collect(),
+        })
+    }
+
+    /// The readers that its head's books note. None if it may lack some.
+    pub fn readers(&self) -> io::Result<Option<BTreeSet<Fact>>> {
+        let Memory { readers, gaps, .. } = self.memory()?.unwrap_or_default();
+        Ok((gaps.is_empty() && readers.len() < MAX_FACTS).then_some(readers))
+    }
+
     /// `settled` is the snapshot on which its head has settled.
     pub fn coverage(&self, settled: Option<u64>) -> io::Result<Coverage> {
         let (its, sources) = (self.memory()?.unwrap_or_default(), self.sources()?);

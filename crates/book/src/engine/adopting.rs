@@ -36,7 +36,7 @@ impl<R: Rows> Engine<R> {
         if !self.can_link() || self.begin_commands_book() {
             return Ok(false);
         }
-        if !self.end_earmarks()? || !self.flights.is_empty() {
+        if !self.link_earlier_formers() || !self.end_earmarks()? || !self.flights.is_empty() {
             return Ok(false);
         }
         for account in self.preparation.swept.clone() {

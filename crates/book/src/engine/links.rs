@@ -244,7 +244,10 @@ impl<R: Rows> Engine<R> {
                 (Note::listed(&link.note).unwrap_or_default().into(), Ending::Saved(id))
             }
             Some(Note::Unpaid(key, why)) => ([key].into(), Ending::Unpaid(why)),
-            _ => return Ok(()),
+            note => {
+                note.into_iter().for_each(|it| self.note_fact(source, it));
+                return Ok(());
+            }
         };
         // The wallet's own books go by time. A thief's must not, or it could overturn an ending.
         let is_own = is_own || self.is_own_book(source);

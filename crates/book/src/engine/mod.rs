@@ -7,6 +7,7 @@ mod batches;
 mod callers;
 mod doubts;
 mod endings;
+mod facts;
 mod formers;
 mod gaps;
 mod hearsay;
@@ -89,6 +90,7 @@ pub struct Engine<R> {
     preparation: preparing::Preparation,
     reader: reading::Reader,
     doubts: doubts::Doubts,
+    facts: facts::Facts,
     open: HashMap<IdHash, Box<Open>>,
     lines: lines::Lines,
     offers: offers::Checks,
@@ -128,6 +130,7 @@ impl<R: Rows> Engine<R> {
             preparation: Default::default(),
             reader: Default::default(),
             doubts: Default::default(),
+            facts: Default::default(),
             open: HashMap::default(),
             lines: Default::default(),
             offers: Default::default(),

@@ -58,6 +58,7 @@ impl<R: Rows> Engine<R> {
         {
             return;
         }
+        self.link_readers();
         self.recall_aside();
         while let Some((&(due_ms, _), &key)) = self.lines.early.first_key_value()
             && !self.awaits_clock(due_ms)
@@ -231,6 +232,9 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn probe(&mut self, purpose: Purpose) {
         self.nonce = self.nonce.wrapping_add(1);
+        if Fact::in_note(Note::Nonce(self.nonce)).is_some() {
+            return self.probe(purpose);
+        }
         let nonce = if mutant("wallet-probes-with-no-nonce") { 0 } else { self.nonce };
         self.launch_link(None, Some(Note::Nonce(nonce)), purpose, |_| {});
     }

@@ -104,7 +104,7 @@ impl Feed<'_> {
 
     /// Each address with the last snapshot of its feed. One of an earlier head has had none here.
     fn ends(&self) -> impl Iterator<Item = (Address, u64)> {
-        let earlier = self.account.earlier_formers.iter().map(|it| (*it, 0));
+        let earlier = self.earlier_formers.iter().map(|it| (*it, 0));
         let earlier = earlier.filter(|it| self.left_out.iter().any(|out| out.account() == it.0));
         earlier.chain(self.sources.iter().map(|it| (it.0.account(), it.1)))
     }

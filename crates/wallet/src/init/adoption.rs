@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::core::{Core, Handle};
-use crate::{Journal, Setup, keys};
+use crate::{EarlierHeads, Journal, Setup, keys};
 
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -29,8 +29,9 @@ impl Setup {
             may_have_forgotten: false,
             disowned: self.disowned.clone(),
         };
-        let core =
+        let mut core =
             Core::new(config, contents, Box::new(|_: Option<&[Task]>, _: &Effects| Ok(false)))?;
+        core.wallet().set_earlier_formers(EarlierHeads::read(&self.journal)?.formers);
         let mut remotes = self.remotes.clone();
         remotes.partner = None;
         let (_reloaded, remotes) = watch::channel(remotes);

@@ -154,11 +154,17 @@ impl Legacy {
             return Ok(None);
         }
         let (mut folders, mut is_whole, mut has_run) = (Vec::new(), false, false);
+        let mut in_book = None;
         for journal in &self.journals {
             let has_account = addresses(signer).any(|it| journal.accounts.contains(&it));
             if has_account || journal.accounts.is_empty() {
                 folders.push(journal.folder.as_path());
                 is_whole |= journal.is_whole;
+                if let Some(readers) =
+                    journal.contents.cache.readers()?.filter(|_| journal.is_whole)
+                {
+                    in_book.get_or_insert_with(BTreeSet::new).extend(readers);
+                }
                 has_run |= keys::has_run(&journal.folder)?;
             }
         }
@@ -169,7 +175,15 @@ impl Legacy {
                 "its journal ends before the settlement, which a run of the wallet there would mend",
             )
         } else {
-            readers::why_unknown(&Facts::of(folders)?)
+            let facts = Facts::of(folders)?;
+            readers::why_unknown(&facts).or(match in_book {
+                None if has_run => Some("its journal lacks a part of the book, which notes them"),
+                Some(all) if !all.is_subset(&facts.in_book()) => Some(
+                    "the book notes a reader or webhook that no journal given as --after has had. Another copy \
+                     of the wallet may have, unless a journal's disk was rolled back",
+                ),
+                _ => None,
+            })
         })
     }
 }

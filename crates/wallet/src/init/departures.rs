@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use headwater_files::fingerprint;
-use headwater_format::Address;
+use headwater_format::{Address, HeadId};
 
 use super::Legacy;
-use crate::{MarkReader, MoveMark, Setup};
+use crate::{MarkReader, MoveMark, Records, Setup};
 
 impl Setup {
     /// Fails if an account has moved elsewhere from every head that is given. Returns those that a
@@ -37,5 +37,32 @@ impl Setup {
             }
         }
         Ok(arrivals)
+    }
+
+    /// Fails if the main ledger shows a move of one of these accounts into the old head, which its
+    /// `records` do not show as finished.
+    pub(crate) async fn require_arrivals(
+        &self,
+        legacy: &Legacy,
+        (old_head, records): (HeadId, &Records),
+        accounts: &[Address],
+    ) -> Result<()> {
+        let (mut heads, mut reader) = (legacy.heads(), MarkReader::new(self.verifier.ledger()?));
+        for journal in &legacy.journals {
+            heads.extend(journal.contents.cache.past()?.heads);
+        }
+        for from in heads.into_iter().filter(|it| *it != old_head) {
+            let is_due = |it: &&Address| !records.contains_key(&it.signpost(from.tag()));
+            for &account in accounts.iter().filter(is_due) {
+                ensure!(
+                    reader.marks(from, account).await?.iter().all(|it| it.1.target != old_head),
+                    "the move of {account} from head {} into the old head did not finish, and only \
+                     the journal that it made shows what it still owes: add that as --after. If it is \
+                     lost, add --arrears drop, and pay in what both heads' statements show as missing",
+                    fingerprint(from)
+                );
+            }
+        }
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, bail};
 use headwater_format::Address;
-use headwater_store::{Cursor, Lens, MovementKind, Party};
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 use tokio::sync::watch;
 
 use crate::cursors::write_incoming;
@@ -13,13 +13,14 @@ use crate::verifier::Depth;
 use crate::{Node, Setup};
 
 impl Setup {
-    /// For an account whose first key was replaced, once it has its key in this head.
-    pub async fn require_no_early_spend(&self, account: Address) -> Result<()> {
+    /// For an account whose first key was replaced, once it has its key in this head. If it
+    /// `has_moved`, its wallet may have spent since, so only what came before its balances counts.
+    pub async fn require_no_early_spend(&self, account: Address, has_moved: bool) -> Result<()> {
         let name = self.signers.iter().find(|it| it.1.address == account).map(|it| it.0);
         let Some(name) = name.filter(|it| !self.feed_starts.contains_key(*it)) else {
             return Ok(());
         };
-        let last = self.last_spend(account).await;
+        let last = self.last_spend(account, has_moved).await;
         let last = last.with_context(|| {
             format!("no member shows what `accounts.{name}` has spent in this head")
         })?;
@@ -34,7 +35,7 @@ impl Setup {
         )
     }
 
-    async fn last_spend(&self, account: Address) -> Result<Option<u64>> {
+    async fn last_spend(&self, account: Address, has_moved: bool) -> Result<Option<u64>> {
         let (remotes, link) =
             (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
         let (members, verifier) =
@@ -47,11 +48,15 @@ impl Setup {
             next = match members.ask(read).await {
                 Ok(page) if page.through < next => bail!("the member is behind"),
                 Ok(page) => {
-                    let spend = page
-                        .movements
-                        .iter()
-                        .rfind(|it| matches!(it.kind, MovementKind::Spent { .. }));
-                    last = spend.map(|it| it.cursor.snapshot).or(last);
+                    for Movement { cursor, kind, .. } in &page.movements {
+                        match kind {
+                            MovementKind::Spent { .. } => last = Some(cursor.snapshot),
+                            MovementKind::Received { from, .. } if account.is_carried_by(from) => {
+                                return Ok(last);
+                            }
+                            _ => {}
+                        }
+                    }
                     page.through + 1
                 }
                 Err(error) => {
@@ -62,6 +67,6 @@ impl Setup {
                 }
             };
         }
-        Ok(last)
+        Ok(last.filter(|_| !has_moved))
     }
 }

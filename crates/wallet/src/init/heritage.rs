@@ -39,6 +39,7 @@ impl Setup {
             formers: Vec::new(),
             accounts: self.addresses().into_values().filter(|_| follows).collect(),
             due: legacy.due.clone(),
+            ..EarlierHeads::default()
         };
         for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {
             new = EarlierHeads::read(&journal.folder)?;
@@ -61,6 +62,15 @@ impl Setup {
         };
         let formers = self.signers.values().flat_map(|it| &it.formers);
         new.formers.extend(formers.filter(|_| legacy.settled_ms > 0).filter(was_former));
+        for journal in &legacy.journals {
+            let past = journal.contents.cache.past()?;
+            let is_next_head = legacy.settled.is_some();
+            new.formers.extend(if is_next_head { past.all_formers } else { past.earlier_formers });
+            new.formers.extend(EarlierHeads::read(&journal.folder)?.formers);
+        }
+        new.formers.retain(|former| self.signers.values().all(|it| it.address != *former));
+        new.formers.sort();
+        new.formers.dedup();
         Ok(new)
     }
 }

@@ -71,7 +71,6 @@ impl Setup {
                 "the first key of `accounts.{name}`, which was replaced, can spend again in this head: \
                  run `headwater rekey {account} --new-key KEY` here, and then this command"
             );
-            // A move has looked already, and the wallet may have spent since.
             let mut has_moved = false;
             for head in legacy.heads() {
                 let ask = |it: Node| async move {
@@ -79,8 +78,8 @@ impl Setup {
                 };
                 has_moved |= members.ask(ask).await?;
             }
-            if !has_moved && record.key != first {
-                self.require_no_early_spend(account).await?;
+            if record.key != first {
+                self.require_no_early_spend(account, has_moved).await?;
             }
         }
         Ok(())

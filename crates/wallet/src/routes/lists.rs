@@ -161,6 +161,7 @@ async fn list_incoming(
     let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
     if let Some(reader) = &reader {
         service.readers.note(reader, false).await.map_err(no_feed)?;
+        service.readers.enter(reader, &service.core).await;
     }
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
