@@ -70,6 +70,19 @@ impl Retry {
 
     /// After a failure, waits and returns None.
     pub async fn check<T>(&mut self, result: Result<T, impl Display>) -> Option<T> {
+        let value = self.note(result);
+        if value.is_none() {
+            self.wait().await;
+        }
+        value
+    }
+
+    pub async fn wait(&mut self) {
+        self.backoff.wait().await;
+    }
+
+    /// Like [`Self::check`], with no wait.
+    pub fn note<T>(&mut self, result: Result<T, impl Display>) -> Option<T> {
         match result {
             Ok(value) => {
                 self.backoff.reset();
@@ -86,7 +99,6 @@ impl Retry {
                 }
             }
         }
-        self.backoff.wait().await;
         None
     }
 }

@@ -31,7 +31,7 @@ const CONCURRENT_DISPUTES: usize = 8;
 const OFFER_ATTEMPTS: usize = 10;
 /// A dispute may wait for its turn until the next block.
 const ANSWER_BLOCKS: u32 = 2;
-const REPEATS_PER_BLOCK: u32 = 8;
+pub(crate) const REPEATS_PER_BLOCK: u32 = 8;
 /// Of one dispute.
 const MOST_REPEATS: u32 = 4 * REPEATS_PER_BLOCK;
 
@@ -128,7 +128,7 @@ impl Outlet {
             let is_wanted = move || !is_repeat && later.has_changed().is_ok_and(|has| !has);
             let offering = async move { outlet.offer(dispute, is_wanted).await };
             if is_repeat {
-                repeat_at = Some(after_about(block / REPEATS_PER_BLOCK));
+                repeat_at = Some(after_about(block / REPEATS_PER_BLOCK, &mut rand::rng()));
                 repeats_left -= 1;
                 repeats.begin(offering);
             } else {

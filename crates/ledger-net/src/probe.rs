@@ -4,19 +4,26 @@
 //! only reads. So a probe goes the way of a dispute. It spends entries that nobody has, which the
 //! ledger refuses at once, for no fee and ahead of any queue.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use headwater_format::{Body, EntryId, HeadId, Operation, SecretKey, Transfer};
 use headwater_http::retry::Retry;
 use headwater_lookout::{Now, probe_interval_ms};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::call::Call;
 use crate::follow::LONGEST_RETRY;
+use crate::offers::REPEATS_PER_BLOCK;
+use crate::scouts::{LONGEST_GAP, after_about};
+use crate::tries::Tries;
 use crate::{LedgerClient, LedgerError, now};
 
 /// As large as a contest among the most members, as a path may drop only large packets.
 const PROBE_INPUTS: u8 = 64;
+const MOST_PROBES: usize = 8;
 
 /// Probes one endpoint at once, and then about once a block: `block_ms` is sent at every endpoint's views.
 /// `answered` has when the newest answered probe of any endpoint left. It wakes its receivers only
@@ -28,18 +35,20 @@ pub(crate) async fn keep_probing(
     mut block_ms: watch::Receiver<u64>,
     answered: watch::Sender<Option<Now>>,
 ) {
-    let probe = probe();
-    let mut retry = Retry::new("the main ledger for offers", LONGEST_RETRY);
-    loop {
-        let sent = now();
-        let answer = match client.offer_promptly(&call.on_new_connection(), &probe).await {
-            Ok(_) | Err(LedgerError::Refused(_)) => Ok(()),
-            Err(error) => Err(error),
-        };
-        takes_offers.store(answer.is_ok(), Relaxed);
-        if retry.check(answer).await.is_none() {
-            continue;
+    let probe = Arc::new(probe());
+    let send = || {
+        let (client, call, probe) = (client.clone(), call.on_new_connection(), probe.clone());
+        async move {
+            let sent = now();
+            match client.offer_promptly(&call, &probe).await {
+                Ok(_) | Err(LedgerError::Refused(_)) => Ok(sent),
+                Err(error) => Err(error),
+            }
         }
+    };
+    loop {
+        let interval = || Duration::from_millis(probe_interval_ms(*block_ms.borrow()));
+        let sent = until_answered(send, interval, takes_offers).await;
         let interval_ms = probe_interval_ms(*block_ms.borrow());
         answered.send_if_modified(|newest| {
             let is_news = newest.is_none_or(|it| now().ms_since(it) / 3 >= interval_ms);
@@ -51,6 +60,43 @@ pub(crate) async fn keep_probing(
         if block_ms.wait_for(is_due).await.is_err() {
             return;
         }
+    }
+}
+
+/// A gateway that hangs keeps a probe for longer than the lease lasts. So once one is late, others
+/// leave beside it at random times, as the repeats of a dispute would.
+async fn until_answered<T: Send + 'static, F>(
+    send: impl Fn() -> F,
+    interval: impl Fn() -> Duration,
+    takes_offers: &AtomicBool,
+) -> T
+where
+    F: Future<Output = Result<T, LedgerError>> + Send + 'static,
+{
+    let mut retry = Retry::new("the main ledger for offers", LONGEST_RETRY);
+    let (mut tries, interval) = (Tries::new(MOST_PROBES), || interval().min(LONGEST_GAP));
+    let (mut next_at, mut is_late) = (Instant::now() + interval(), false);
+    tries.begin(send());
+    loop {
+        tokio::select! {
+            biased;
+            answer = tries.next() => {
+                takes_offers.store(answer.is_ok(), Relaxed);
+                if let Some(answer) = retry.note(answer) {
+                    return answer;
+                }
+                if is_late {
+                    continue;
+                }
+                retry.wait().await;
+                next_at = Instant::now() + interval();
+            }
+            () = sleep_until(next_at) => {
+                is_late = true;
+                next_at = after_about(interval() / REPEATS_PER_BLOCK, &mut rand::rng());
+            }
+        }
+        tries.begin(send());
     }
 }
 

@@ -14,12 +14,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use headwater_format::{HeadId, PublicKey, ViewQuery, pace_ms};
-use headwater_http::Endpoint;
 use headwater_lookout::Now;
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::call::{Call, Dated};
+use crate::call::Dated;
+use crate::line::Line;
 use crate::tries::Tries;
 use crate::wire::ViewRequest;
 use crate::{LedgerClient, LedgerError, now};
@@ -35,7 +37,7 @@ const SCOUTS_PER_BLOCK: u32 = 8;
 const MOST_SCOUTS: usize = 2 * SCOUTS_PER_BLOCK as usize;
 const MOST_VIEWS: usize = 2;
 
-type Looks = Tries<(Call, Result<Look, LedgerError>)>;
+type Looks<L> = Tries<(Arc<L>, Result<Look, LedgerError>)>;
 
 /// The answer to one request for a view.
 pub(crate) struct Look {
@@ -47,12 +49,12 @@ pub(crate) struct Look {
 
 impl Look {
     pub async fn take(
-        call: &Call,
+        line: &impl Line,
         request: ViewRequest,
         timeout: Duration,
     ) -> Result<Self, LedgerError> {
         let (sent, began) = (now(), Instant::now());
-        Ok(Self { dated: call.view(&request, timeout).await?, request, sent, began })
+        Ok(Self { dated: line.view(&request, timeout).await?, request, sent, began })
     }
 
     fn gap(&self) -> Duration {
@@ -71,33 +73,36 @@ impl Look {
     }
 }
 
-pub(crate) struct Scouts {
+pub(crate) struct Scouts<L> {
     client: LedgerClient,
-    call: Call,
+    line: L,
+    chance: StdRng,
     queries: watch::Receiver<Option<ViewQuery>>,
-    tips: Looks,
-    views: Looks,
-    repeats: Looks,
+    tips: Looks<L>,
+    views: Looks<L>,
+    repeats: Looks<L>,
     /// Set while a scout has seen a better tip, and its view has yet to come.
     repeat_at: Option<Instant>,
     /// What carries each request for a view, while that is under way.
-    carriers: Vec<Weak<Endpoint>>,
+    carriers: Vec<Weak<L>>,
     next_at: Instant,
     gap: Duration,
     /// That of the last view on the poll's connection.
     to_beat: Option<(u64, bool)>,
 }
 
-impl Scouts {
-    /// `call` is the poll's.
+impl<L: Line> Scouts<L> {
+    /// `line` is the poll's.
     pub fn new(
         client: &LedgerClient,
-        call: &Call,
+        line: &L,
         queries: &watch::Receiver<Option<ViewQuery>>,
+        chance: StdRng,
     ) -> Self {
         Self {
             client: client.clone(),
-            call: call.clone(),
+            line: line.clone(),
+            chance,
             queries: queries.clone(),
             tips: Tries::new(MOST_SCOUTS),
             views: Tries::new(MOST_VIEWS),
@@ -123,24 +128,24 @@ impl Scouts {
     pub async fn better(&mut self) -> Look {
         loop {
             let (pace, repeat_at) = (self.gap / SCOUTS_PER_BLOCK, self.repeat_at);
-            let (call, view) = tokio::select! {
+            let (line, view) = tokio::select! {
                 () = sleep_until(self.next_at) => {
-                    self.next_at = after_about(pace);
-                    self.tips.begin(self.look(self.call.on_new_connection(), tip_query()));
+                    self.next_at = after_about(pace, &mut self.chance);
+                    self.tips.begin(self.look(self.line.on_new_connection().into(), tip_query()));
                     continue;
                 }
-                (call, tip) = self.tips.next() => {
-                    if tip.is_ok_and(|it| self.is_better(&it)) && let Some(view) = self.view(call) {
-                        (self.next_at, self.tips) = (after_about(self.gap), Tries::new(MOST_SCOUTS));
-                        self.repeat_at = repeat_at.or(Some(after_about(pace)));
+                (line, tip) = self.tips.next() => {
+                    if tip.is_ok_and(|it| self.is_better(&it)) && let Some(view) = self.view(line) {
+                        (self.next_at, self.tips) = (after_about(self.gap, &mut self.chance), Tries::new(MOST_SCOUTS));
+                        self.repeat_at = repeat_at.or(Some(after_about(pace, &mut self.chance)));
                         self.views.begin(view);
                     }
                     continue;
                 }
                 () = sleep_until(repeat_at.unwrap_or(self.next_at)), if repeat_at.is_some() => {
-                    self.repeat_at = Some(after_about(pace));
+                    self.repeat_at = Some(after_about(pace, &mut self.chance));
                     if self.carriers.iter().filter_map(Weak::upgrade).all(|it| it.is_light())
-                        && let Some(view) = self.view(self.call.on_new_connection())
+                        && let Some(view) = self.view(self.line.on_new_connection().into())
                     {
                         self.repeats.begin(view);
                     }
@@ -150,7 +155,7 @@ impl Scouts {
                 ended = self.repeats.next() => ended,
             };
             if let Some(view) = view.ok().filter(|it| self.is_better(it)) {
-                call.endpoint.keep();
+                line.keep();
                 return view;
             }
         }
@@ -163,24 +168,24 @@ impl Scouts {
     /// None if the queries have ended.
     fn view(
         &mut self,
-        call: Call,
-    ) -> Option<impl Future<Output = (Call, Result<Look, LedgerError>)> + use<>> {
+        line: Arc<L>,
+    ) -> Option<impl Future<Output = (Arc<L>, Result<Look, LedgerError>)> + use<L>> {
         let query = self.queries.borrow().clone()?;
         self.carriers.retain(|it| it.strong_count() > 0);
-        self.carriers.push(Arc::downgrade(&call.endpoint));
-        Some(self.look(call, query))
+        self.carriers.push(Arc::downgrade(&line));
+        Some(self.look(line, query))
     }
 
     fn look(
         &self,
-        call: Call,
+        line: Arc<L>,
         query: ViewQuery,
-    ) -> impl Future<Output = (Call, Result<Look, LedgerError>)> + use<> {
+    ) -> impl Future<Output = (Arc<L>, Result<Look, LedgerError>)> + use<L> {
         let request = ViewRequest { query, wait_past: None, wait_ms: 0 };
         let (_, timeout) = self.client.poll_times();
         async move {
-            let look = Look::take(&call, request, timeout).await;
-            (call, look)
+            let look = Look::take(&*line, request, timeout).await;
+            (line, look)
         }
     }
 }
@@ -191,6 +196,6 @@ pub(crate) fn tip_query() -> ViewQuery {
     ViewQuery { head, fuel, events_after: u64::MAX, known_final: None }
 }
 
-pub(crate) fn after_about(on_average: Duration) -> Instant {
-    Instant::now() + on_average.mul_f64(rand::random_range(0.0..2.0))
+pub(crate) fn after_about(on_average: Duration, chance: &mut impl Rng) -> Instant {
+    Instant::now() + on_average.mul_f64(chance.random_range(0.0..2.0))
 }

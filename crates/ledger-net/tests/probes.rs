@@ -11,7 +11,6 @@ use tokio::sync::watch;
 
 /// Each probe is answered only once the next has come, so the order decides and no clock does.
 #[tokio::test]
-#[should_panic(expected = "known issue: probes go one at a time")]
 async fn a_probe_that_hangs_does_not_hold_up_the_next() {
     let folder = tempfile::tempdir().unwrap();
     let mut options = ServerOptions::new(folder.path());
@@ -47,6 +46,6 @@ async fn a_probe_that_hangs_does_not_hold_up_the_next() {
             return;
         }
         let is_early = views < 4 * LEASE_BLOCKS || *probes.borrow() < 3;
-        assert!(is_early, "known issue: probes go one at a time");
+        assert!(is_early, "probes go one at a time");
     }
 }
