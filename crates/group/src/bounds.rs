@@ -1,13 +1,14 @@
 //! Bounds the numbers in a mate's message as it arrives, so that no later sum can overflow.
 //!
 //! A mate has the member's key, and so is believed. But an overflow ends the process, and one
-//! machine with bad memory must not be able to take the two others with it.
+//! machine with bad memory must not be able to take the two others with it. Nor may a record that
+//! does not decode take the place of a sound one.
 
 use headwater_format::{Round, decode};
-use headwater_head::{Status, Target};
+use headwater_head::{Status, Target, note_undecodable};
 use headwater_marks::Memory;
 use headwater_mutants::mutant;
-use headwater_store::Record;
+use headwater_store::{Record, Summary};
 
 use crate::audition::Probe;
 use crate::consensus::Position;
@@ -54,6 +55,12 @@ impl Bounded for Record {
             Self::Rebase(number) | Self::Publish(number) => number.is_in_bounds(),
             Self::Round(it) => it.is_in_bounds(),
             Self::Marks(bytes) => decode::<Memory>(bytes).is_ok(),
+            Self::Amending(_) | Self::Closers(_) | Self::Successions(_) | Self::Retirements(_) => {
+                let mut facts = Summary::default();
+                facts.apply(self);
+                note_undecodable(&mut facts);
+                !facts.is_damaged || mutant("copy-undecodable-records")
+            }
             _ => true,
         }
     }

@@ -282,6 +282,8 @@ impl Content {
         records.extend(retirements.map(Record::Retirements));
         records
             .extend(closers.map(Record::Closers).into_iter().chain(settled.map(Record::Settled)));
+        // The follower would refuse all for one damaged record. It keeps its own instead.
+        records.retain(|it| matches!(it, Record::Round(_)) || it.is_in_bounds());
         Some(records)
     }
 
@@ -424,8 +426,9 @@ impl GroupLog for Content {
 mod tests {
     use headwater_format::{
         HeadId, Header, LedgerId, Manifest, Parcel, RoundInputs, RoundResults, Seal, SealVersion,
-        SecretKey, Terms,
+        SecretKey, Terms, encode,
     };
+    use headwater_mutants::with_mutant;
 
     use super::*;
 
@@ -481,9 +484,35 @@ mod tests {
     }
 
     #[test]
+    fn a_record_that_does_not_decode_is_neither_taken_from_a_mate_nor_passed_on() {
+        let kinds = [Record::Amending, Record::Closers, Record::Successions, Record::Retirements];
+        for mut damaged in kinds.map(|kind| kind(vec![1])) {
+            assert!(!damaged.is_in_bounds());
+            let unchecked = with_mutant("copy-undecodable-records", || damaged.is_in_bounds());
+            assert_eq!(unchecked, Some(true));
+            let mut leader = Content::new(Summary::default(), 0);
+            leader.admit(&mut damaged);
+            assert!(leader.image(leader.reach()).unwrap().is_in_bounds());
+        }
+    }
+
+    #[test]
+    fn an_image_that_clears_an_uncommitted_approval_leaves_no_damage() {
+        let leader = Content::new(Summary::default(), 0);
+        let mut follower =
+            Content::new(Summary { amending: Some(vec![0; 6]), ..<_>::default() }, 0);
+        leader.image(follower.reach()).unwrap().iter_mut().for_each(|it| _ = follower.admit(it));
+        headwater_head::note_undecodable(&mut follower.facts);
+        assert_eq!(follower.facts(), leader.facts());
+    }
+
+    #[test]
     fn an_image_has_the_marks_of_a_node_that_was_a_lone_member() {
-        let facts =
-            Summary { marks: Some(vec![7]), close_reason: Some(vec![1]), ..Summary::default() };
+        let facts = Summary {
+            marks: Some(encode(&headwater_marks::Memory::default())),
+            close_reason: Some(vec![1]),
+            ..Summary::default()
+        };
         let (old, mut new) = (Content::new(facts, 0), Content::new(Summary::default(), 0));
         old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
         assert_eq!(new.facts(), old.facts());

@@ -237,7 +237,8 @@ impl Summary {
                 }
             }
             Record::Word(time_ms) => self.word_ms = *time_ms,
-            Record::Amending(all) => self.amending = Some(all.clone()),
+            // A group's leader that has none clears its followers' with an empty one.
+            Record::Amending(all) => self.amending = (!all.is_empty()).then(|| all.clone()),
             Record::Successions(all) => self.successions = Some(all.clone()),
             Record::Closers(all) => self.closers = Some(all.clone()),
             Record::Settled(last) => self.settled = Some(last.clone()),

@@ -135,7 +135,8 @@ impl Replica {
             }
             Event::LinkDown { link } => self.mates.on_link_down(link),
             Event::Message { link, message } if !message.0.is_in_bounds() => {
-                self.out.disconnect(link, "it sent a number that no sound node can have");
+                self.out
+                    .disconnect(link, "it sent a number or a record that no sound node can have");
                 self.mates.on_link_down(link);
             }
             Event::Message { link, message } => match (self.mates.hear(link), message.0) {
