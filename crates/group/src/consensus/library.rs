@@ -120,6 +120,14 @@ impl Library {
         self.0.raft.become_follower(self.term, INVALID_ID);
     }
 
+    /// Counts this term's votes again, after it has asked for the next term's pre-votes. Those bind
+    /// nobody, and its term, vote and log are as they were, so it is as if it had never timed out.
+    pub fn resume_candidacy(&mut self) {
+        self.0.raft.state = raft::StateRole::Candidate;
+        self.0.raft.mut_prs().reset_votes();
+        self.0.raft.mut_prs().record_vote(ME, true);
+    }
+
     /// What a ticked leader does when it hears no majority. The term never falls. If it rises, the
     /// vote counts as cast, so this can only cost an election.
     pub fn step_down(&mut self, least_term: u64) {

@@ -106,6 +106,8 @@ pub struct Consensus {
     /// The write that its vote waits for, and since when. Until that ends, the election has not
     /// failed, so it neither begins another nor encourages one.
     unsynced_vote: Option<(u64, u64)>,
+    /// The term in which it has stood and timed out, until it hears of a leader or is one.
+    undecided: Option<u64>,
 }
 
 impl Consensus {
@@ -127,6 +129,7 @@ impl Consensus {
             last_write: 0,
             must_write: false,
             unsynced_vote: None,
+            undecided: None,
         }
     }
 
@@ -238,7 +241,15 @@ impl Consensus {
         if !self.admits(from, &message) {
             return Vec::new();
         }
+        // A voter's disk may be far slower than this node's, and would be as slow in the next term.
+        if (message.kind, message.is_refusal, message.term) == (Kind::Vote, false, self.term())
+            && self.undecided.take() == Some(message.term)
+            && !(mutant("ignore-late-votes") || mutant("elect-within-seconds"))
+        {
+            self.raft.resume_candidacy();
+        }
         self.raft.step(from, &message);
+        self.undecided.take_if(|_| self.raft.leader_id != raft::INVALID_ID);
         self.note_role(now_us);
         if message.term == self.term() {
             if self.leader() == Some(from) && matches!(message.kind, Kind::Append | Kind::Heartbeat)
@@ -333,6 +344,9 @@ impl Consensus {
         let is_writing = self.is_vote_unsynced()
             || (self.raft.state == StateRole::Candidate && !self.writes.is_empty());
         if self.stance.will != Will::Never && self.may_vote_for(self.position()) && !is_writing {
+            if self.raft.state == StateRole::Candidate {
+                self.undecided = Some(self.term());
+            }
             self.raft.campaign();
         }
     }

@@ -287,7 +287,9 @@ impl World {
     /// Of all that bears on what happens next.
     fn digest(&self, events: &[Event]) -> u64 {
         let mut hasher = DefaultHasher::new();
-        for Consensus { raft, floor, leading, joined, writes, must_write, .. } in &self.nodes {
+        for Consensus { raft, floor, leading, joined, writes, must_write, undecided, .. } in
+            &self.nodes
+        {
             let (log, tracker) = (&raft.raft_log, raft.prs());
             let voters = VOTERS.map(|id| {
                 (
@@ -298,8 +300,9 @@ impl World {
             let role = (raft.term, raft.vote, raft.state, raft.leader_id, raft.lead_transferee);
             let library =
                 (role, log.committed, log.persisted, voters, &raft.read_only.read_index_queue);
+            let undecided = *undecided == Some(raft.term);
             let last_write = writes.back().map(|(_, ready)| ready.is_some());
-            format!("{:?}", (library, floor, leading, joined, last_write, must_write))
+            format!("{:?}", (library, floor, leading, joined, last_write, must_write, undecided))
                 .hash(&mut hasher);
         }
         format!("{:?}", (&self.shells, &self.terms, self.broken, events)).hash(&mut hasher);

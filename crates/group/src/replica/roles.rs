@@ -187,7 +187,7 @@ impl Replica {
 
     pub(super) fn hand_over_if_better(&mut self) {
         let (trouble, paths, now_us) = (self.trouble(), self.paths(), self.now.mono_us);
-        let trouble = trouble.filter(|it| !(it.is_slowness() && self.stays_though_slow()));
+        let trouble = trouble.filter(|&it| !self.stays_despite(it));
         let leader = self.mates.leader().map(|(_, seat)| seat);
         self.handover.owed_turn.take_if(|it| Some(it.seat) == leader);
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
@@ -231,9 +231,15 @@ impl Replica {
         }
     }
 
-    /// Once nodes take turns in a stall, the quicker one may be just the one that could not save.
-    fn stays_though_slow(&self) -> bool {
-        !self.member.outlook().turns.is_empty() && !self.health().is_disk_hung
+    fn stays_despite(&self, trouble: NodeTrouble) -> bool {
+        // A pair's heir would wait for this very disk, for its vote and then for each entry.
+        if trouble == NodeTrouble::SlowDisk && self.pair().is_some() {
+            return !mutant("hand-over-within-a-pair");
+        }
+        // Once nodes take turns in a stall, the quicker one may be just the one that could not save.
+        trouble.is_slowness()
+            && !self.member.outlook().turns.is_empty()
+            && !self.health().is_disk_hung
     }
 
     /// Lets a mate try whether the head does better with it.

@@ -88,14 +88,59 @@ fn three_nodes_elect_a_leader_however_slow_their_disks() {
     });
 }
 
+fn set_syncs(world: &mut World, node: usize, sync_us: u64) {
+    (world.nodes[node].sync_us, world.nodes[node].has_steady_syncs) = (Some(sync_us), true);
+}
+
+#[test]
+fn a_quick_candidate_wins_with_a_slow_voters_first_vote() {
+    assert_script_catches("ignore-late-votes", || {
+        for slow in 0..2 {
+            let (mut world, leader, followers) = grouped(setup())?;
+            set_syncs(&mut world, followers[slow], 9 * SECOND);
+            world.inject(Fault::Crash { node: leader, loses_power: false })?;
+            // A sync that is under way, the vote, and the first entry.
+            world.run_us(3 * 9 * SECOND + SECOND)?;
+            assert!(world.leader_of(GROUP).is_some_and(|it| it != leader));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pairs_slow_leader_stays_until_the_third_node_counts_again() {
+    assert_script_catches("hand-over-within-a-pair", || {
+        for mates_sync_us in [1_000, 1_200_000] {
+            let (mut world, leader, [mate, third]) = grouped(setup())?;
+            world.inject(Fault::Crash { node: third, loses_power: false })?;
+            world.run_us(crate::hearing::PAIRING_US)?;
+            set_syncs(&mut world, leader, 9 * SECOND);
+            set_syncs(&mut world, mate, mates_sync_us);
+            let term =
+                |world: &mut World| Ok(world.status_of(mate)?.group.expect("it is one").term);
+            let before = term(&mut world)?;
+            world.heal_all()?;
+            let payment = world.payment();
+            let ticket = world.send_transfer(0, &payment);
+            world.run_us(3 * 9 * SECOND)?;
+            assert!(world.outcome(ticket).is_some(), "{mates_sync_us}");
+            assert!(world.leader_of(GROUP).is_some_and(|it| it != leader));
+            assert_eq!(term(&mut world)?, before + 1);
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_follower_that_was_slow_is_heir_to_a_leader_with_no_ledger() {
     assert_script_catches("only-sound-heirs", || {
-        let (mut world, first, [second, away]) = grouped(setup())?;
-        world.inject(Fault::Crash { node: away, loses_power: false })?;
+        let (mut world, first, followers) = grouped(setup())?;
         world.nodes[first].sync_us = Some(SECOND);
         keep_busy(&mut world, 0, 4)?;
-        assert_eq!(roles(&world).0, second);
+        let second = roles(&world).0;
+        assert_ne!(second, first);
+        let away = followers[usize::from(followers[0] == second)];
+        world.inject(Fault::Crash { node: away, loses_power: false })?;
         world.nodes[first].sync_us = None;
         world.inject(Fault::LedgerCut { node: second })?;
         world.run_blocks(6)?;
