@@ -71,6 +71,8 @@ pub const LAGGING_US: u64 = 10_000;
 /// Four of the periods in which Linux enforces a limit on processor time.
 pub const AUDITION_US: u64 = 400_000;
 pub const AUDITION_AGAIN_US: u64 = 10_000_000;
+/// If only one peer's messages are late, it is likelier that its own link is full.
+pub const AUDITION_WITH_ONE_PEER_AGAIN_US: u64 = 60_000_000;
 
 // Mates
 

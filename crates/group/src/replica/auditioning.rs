@@ -21,7 +21,8 @@ impl Replica {
             if audition.is_toward_peers {
                 let ping =
                     Message::Ballast { due_us, bytes: ballast, wanted: audition.wanted_bytes };
-                self.call(self.probes.peer_in_turn(number), Some(ping));
+                let peer = self.probes.peer_in_turn(number, audition.only_peer);
+                self.call(peer, Some(ping));
             } else {
                 let ping = Body::Probe(Probe::Ping { due_us, ballast });
                 self.mates.send(audition.leader.other(), ping, &mut self.out);

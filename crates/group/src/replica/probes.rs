@@ -42,8 +42,10 @@ impl Probes {
         self.bits(|path| path.was_reached(PATH_US, now_us))
     }
 
-    pub fn peer_in_turn(&self, turn: usize) -> usize {
-        self.0[turn % self.0.len()].peer
+    /// `named` is the leader's word, and its members may be others during an amendment.
+    pub fn peer_in_turn(&self, turn: usize, named: Option<usize>) -> usize {
+        let named = self.0.iter().find(|it| Some(it.peer) == named);
+        named.unwrap_or(&self.0[turn % self.0.len()]).peer
     }
 
     fn bits(&self, applies: impl Fn(&Path) -> bool) -> u16 {

@@ -317,14 +317,15 @@ impl Member {
         }
     }
 
-    /// How long messages wait between this leader and its peers, in the slower direction.
-    pub fn queued_us(&self) -> u64 {
-        self.role.voter().map_or(0, |it| it.stalls.silence.queued_us(self.keeper.out.now_us()))
+    /// For each of this leader's linked peers: how long messages wait on their way to it, and from it.
+    pub fn queues(&self) -> Vec<(usize, [Option<u64>; 2])> {
+        let now_us = self.keeper.out.now_us();
+        self.role.voter().into_iter().flat_map(|it| it.stalls.silence.queues(now_us)).collect()
     }
 
-    /// What peers have sent it for rounds in this term.
-    pub fn received_bytes(&self) -> u64 {
-        self.role.voter().map_or(0, |it| it.stalls.silence.received_bytes)
+    /// What each peer has sent it for rounds in this term.
+    pub fn received_bytes(&self) -> [u64; headwater_format::limits::MAX_MEMBERS] {
+        self.role.voter().map(|it| it.stalls.silence.received_bytes).unwrap_or_default()
     }
 
     pub fn condition(&self) -> Condition {

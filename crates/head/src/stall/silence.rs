@@ -2,6 +2,7 @@
 //!
 //! That helps only where one side is a group, whose other nodes may still have a path.
 
+use headwater_format::limits::MAX_MEMBERS;
 use headwater_mutants::mutant;
 
 use super::queues::Queue;
@@ -45,12 +46,12 @@ pub(crate) struct Silence {
     /// In the manifest's order.
     paths: Vec<Path>,
     silent: u16,
-    pub received_bytes: u64,
+    pub received_bytes: [u64; MAX_MEMBERS],
 }
 
 impl Silence {
     pub fn new(members: usize) -> Self {
-        Self { paths: vec![Path::default(); members], silent: 0, received_bytes: 0 }
+        Self { paths: vec![Path::default(); members], silent: 0, received_bytes: <_>::default() }
     }
 
     /// By bit: the peers that leave a ping unanswered, or have long had no link.
@@ -66,7 +67,7 @@ impl Silence {
 
     /// On a slow link a group's leader would take its own backlog for a cut path.
     pub fn on_traffic(&mut self, peer: usize, bytes: usize, links: &Links, out: &mut Outbox) {
-        self.received_bytes += bytes as u64;
+        self.received_bytes[peer] += bytes as u64;
         let path = &mut self.paths[peer];
         if path.told_us + HEARING_US <= out.now_us() {
             path.told_us = out.now_us();
@@ -82,13 +83,12 @@ impl Silence {
         (self.paths[peer].heard_by_us, self.paths[peer].queued_us) = (now_us, queued_us.into());
     }
 
-    /// How long messages have lately waited on their way to every peer, or on their way from every peer.
-    pub fn queued_us(&self, now_us: u64) -> u64 {
-        let linked = || self.paths.iter().filter(|it| it.link.is_some());
-        let lately = linked().filter(|it| now_us < it.heard_by_us + UNLINKED_US);
-        let inbound = linked().map(|it| it.inbound.recent_wait_us(now_us)).min().flatten();
-        let inbound = inbound.filter(|_| !mutant("lag-only-outward"));
-        lately.map(|it| it.queued_us).min().max(inbound).unwrap_or(0)
+    /// How long messages have lately waited on their way to each peer, and on their way from each.
+    pub fn queues(&self, now_us: u64) -> impl Iterator<Item = (usize, [Option<u64>; 2])> {
+        self.paths.iter().enumerate().filter(|(_, it)| it.link.is_some()).map(move |(peer, it)| {
+            let outbound = (now_us < it.heard_by_us + UNLINKED_US).then_some(it.queued_us);
+            (peer, [outbound, it.inbound.recent_wait_us(now_us)])
+        })
     }
 
     pub fn ask(&mut self, peer: usize, links: &Links, out: &mut Outbox) {

@@ -80,16 +80,18 @@ fn so_does_one_whose_link_is_thin_only_from_other_firms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a thin link to one peer causes no hand-over")]
 fn so_does_one_whose_link_is_thin_toward_one_firm() {
-    let (mut world, leader, _) = grouped(setup()).unwrap();
-    world.nodes[leader].bandwidth_to_peers = Some(THIN_WAY_OUT);
-    world.nodes[leader].thin_only_to = Some(0);
-    trade_for(&mut world, 6 * SECOND_US, &[]).unwrap();
-    assert!(
-        world.leader_of(GROUP) != Some(leader),
-        "known issue: a thin link to one peer causes no hand-over"
-    );
+    assert_script_catches("lag-only-with-every-peer", || {
+        hands_over_once(NodeTrouble::Slow, |world, leader| thin_toward_one_firm(world, &[leader]))
+    });
+}
+
+fn thin_toward_one_firm(world: &mut World, nodes: &[usize]) -> Vec<usize> {
+    for &node in nodes {
+        world.nodes[node].bandwidth_to_peers = Some(THIN_WAY_OUT);
+        world.nodes[node].thin_only_to = Some(0);
+    }
+    Vec::new()
 }
 
 #[test]
@@ -160,6 +162,11 @@ fn nor_from_a_thin_way_in_that_all_have() {
             Vec::new()
         })
     });
+}
+
+#[test]
+fn nor_from_a_thin_way_to_one_firm_that_all_have() {
+    assert_script_catches("audition-without-the-load", || keeps_its_leader(thin_toward_one_firm));
 }
 
 #[test]
