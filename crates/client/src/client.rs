@@ -79,6 +79,21 @@ impl Client {
         self.nodes.move_on();
     }
 
+    /// A client that asks only the node that the next call would try first.
+    pub async fn at_first_node(&self) -> Self {
+        Self { nodes: Arc::new(self.nodes.first_alone().await), ..self.clone() }
+    }
+
+    /// Such a client for each other node. Each address of a name is one.
+    pub fn at_other_nodes(&self) -> Vec<Self> {
+        self.nodes.others_alone().map(|it| Self { nodes: Arc::new(it), ..self.clone() }).collect()
+    }
+
+    /// If this client asks only one node, the client that it came from will try that one first.
+    pub fn prefer_this_node(&self) {
+        self.nodes.prefer();
+    }
+
     /// That of a node which is cut off from its group is given only if no other has a better one.
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         let is_stale = |status: &NodeStatus| status.is_out_of_touch().then_some(Cause::Stale);

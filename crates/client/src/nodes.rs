@@ -23,8 +23,11 @@ const ANY_NODE: &str = "http://127.0.0.1";
 /// Lets an answer that the server gives at the deadline arrive.
 pub const GRACE: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct Nodes {
     endpoints: Endpoints,
+    /// If set, no other is asked.
+    only: Option<Arc<Endpoint>>,
     /// Builds requests, and sends none.
     drafts: reqwest::Client,
 }
@@ -48,7 +51,30 @@ enum Miss<T> {
 impl Nodes {
     pub fn new(urls: ServiceUrl, ca_file: Option<&Path>) -> anyhow::Result<Self> {
         let drafts = headwater_http::client_builder(ANY_NODE, None)?.build()?;
-        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, drafts })
+        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, only: None, drafts })
+    }
+
+    /// Keeps to the node that the next call would try first.
+    pub async fn first_alone(&self) -> Self {
+        Self { only: Some(self.first().await), ..self.clone() }
+    }
+
+    /// Each known node but the one that this keeps to.
+    pub fn others_alone(&self) -> impl Iterator<Item = Self> {
+        let others = self.endpoints.all().into_iter().map(Some).filter(|it| *it != self.only);
+        others.map(|only| Self { only, ..self.clone() })
+    }
+
+    /// Has calls that may go anywhere start at the node that this keeps to.
+    pub fn prefer(&self) {
+        self.only.iter().for_each(|it| self.endpoints.prefer(it));
+    }
+
+    async fn first(&self) -> Arc<Endpoint> {
+        match &self.only {
+            Some(only) => only.clone(),
+            None => self.endpoints.first().await,
+        }
     }
 
     /// Each address of a name counts, once it is known.
@@ -72,7 +98,10 @@ impl Nodes {
 
     /// Starts the next call at another node.
     pub fn move_on(&self) {
-        self.endpoints.move_on();
+        match &self.only {
+            Some(only) => self.endpoints.leave(only),
+            None => self.endpoints.move_on(),
+        }
     }
 
     /// The same for a node whose reply leads nowhere. Other calls may have left it since.
@@ -138,7 +167,7 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
     ) -> Result<T, Error> {
         let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
-        let reply = self.send_once(&*self.endpoints.first().await, &request).await?;
+        let reply = self.send_once(&*self.first().await, &request).await?;
         parse(&reply).map_err(Error::BadReply)
     }
 
@@ -149,9 +178,11 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
     ) -> Result<T, Error> {
         let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
-        let first = self.endpoints.first().await;
+        let first = self.first().await;
         let mut outcome = self.send_once(&first, &request).await;
-        for next in self.endpoints.all().into_iter().filter(|it| *it != first) {
+        for next in
+            self.endpoints.all().into_iter().filter(|it| *it != first && self.only.is_none())
+        {
             let cause = match &outcome {
                 Err(it) if it.code().is_some() && cause_of(it) < Cause::Request => cause_of(it),
                 _ => break,
@@ -202,12 +233,16 @@ impl Nodes {
             }
             Ok((reply?, node))
         };
-        match self.endpoints.ask(wait, attempt, Miss::<T>::cause).await {
+        let answer = match &self.only {
+            Some(only) => only.ask_alone(wait, attempt, Miss::<T>::cause).await,
+            None => self.endpoints.ask(wait, attempt, Miss::<T>::cause).await,
+        };
+        match answer {
             Some(Ok((reply, from)) | Err(Miss::Short((reply, from), _))) => {
                 Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0, from })
             }
             Some(Err(Miss::Failed(error))) => Err(error),
-            None => Err(Node(self.endpoints.first().await).unreachable("it took too long".into())),
+            None => Err(Node(self.first().await).unreachable("it took too long".into())),
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::endpoints::LookUps;
 use crate::{Endpoint, Endpoints, names};
@@ -50,6 +50,24 @@ impl Cause {
     }
 }
 
+/// Whether no other server would have done better.
+fn is_good<T, E>(result: &Result<T, E>, cause_of: impl Fn(&E) -> Cause) -> bool {
+    result.as_ref().err().is_none_or(|error| cause_of(error) == Cause::Request)
+}
+
+impl Endpoint {
+    /// Like [`Endpoints::ask`], with no other to turn to.
+    pub async fn ask_alone<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        wait: Duration,
+        attempt: impl Fn(Arc<Endpoint>) -> F,
+        cause_of: impl Fn(&E) -> Cause,
+    ) -> Option<Result<T, E>> {
+        let asking = self.ask(wait, attempt, |result| is_good(result, &cause_of));
+        timeout(wait + REPLY_TIMEOUT, asking).await.ok()
+    }
+}
+
 impl Endpoints {
     /// An endpoint may hold the request for `wait` before it counts as slow. None if all were
     /// silent. The one that answers is asked first from then on.
@@ -59,9 +77,7 @@ impl Endpoints {
         attempt: impl Fn(Arc<Endpoint>) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
-        let is_good = |result: &Result<T, E>| {
-            result.as_ref().err().is_none_or(|error| cause_of(error) == Cause::Request)
-        };
+        let is_good = |result: &Result<T, E>| is_good(result, &cause_of);
         let (attempt, is_good, mut changes) = (&attempt, &is_good, self.changes());
         let (first, mut running) = (self.first().await, FuturesUnordered::new());
         let began = Instant::now();

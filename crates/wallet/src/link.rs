@@ -11,8 +11,8 @@ use foldhash::HashMap;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
 use headwater_book::{Event, HeadStatus, Standing, Unsigned};
-use headwater_client::StreamSender;
 use headwater_client::api::{Condition, ServerFrame};
+use headwater_client::{Client, StreamSender};
 use headwater_format::{Answer, Refusal, TransferId};
 use headwater_http::retry::Backoff;
 use tokio::sync::{Notify, mpsc, watch};
@@ -60,22 +60,20 @@ type Outgoing = mpsc::UnboundedReceiver<Vec<Unsigned>>;
 pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sender<LinkState>) {
     let mut complaints = vec![String::new(); core.members.count()];
     let mut backoff = Backoff::new(LONGEST_PAUSE);
+    let mut reloads = core.members.remotes.clone();
     loop {
         let index = state.borrow().turn;
-        let (sound, mates) = (Notify::new(), core.members.mates_of(index));
-        let is_saving = |mate| {
-            core.members
-                .status_of(mate)
-                .map(|it| it.is_ok_and(|it| it.condition == Condition::Saving))
-        };
-        let using =
-            use_member(&core, (index, &sound), &mut outgoing, &state, &mut complaints[index]);
+        let mut client = core.members.client(index);
+        let complaint = &mut complaints[index];
+        let turn = take_turn(&core, (index, &mut client), &mut outgoing, &state, complaint);
         let error = tokio::select! {
-            Err(error) = using => error,
-            mate = first_to_do_better(&sound, &mates, is_saving) => mate.into(),
+            Err(error) = turn => Some(error),
+            // Its URL or token may be another now.
+            Ok(()) = reloads.changed() => None,
         };
         core.tell(Event::Disconnected).await;
-        let (why, client) = (format!("{error:#}"), core.members.client(index));
+        let Some(error) = error else { continue };
+        let why = format!("{error:#}");
         // Its next turn is at another address of its name.
         client.move_on();
         if complaints[index] != why {
@@ -97,21 +95,56 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
     }
 }
 
+/// Narrows `client` to one address, so that the status is that of the node which has the stream.
+async fn take_turn(
+    core: &Handle,
+    (index, client): (usize, &mut Client),
+    outgoing: &mut Outgoing,
+    state: &watch::Sender<LinkState>,
+    complaint: &mut String,
+) -> Result<Infallible> {
+    core.members.status_at(client).await?;
+    *client = client.at_first_node().await;
+    let (client, sound) = (&*client, Notify::new());
+    // Its own index stands for the other addresses of its name.
+    let mates = [core.members.mates_of(index), vec![index]].concat();
+    let is_saving = |mate| match mate == index {
+        true => is_any_saving(core, client.at_other_nodes()),
+        false => is_any_saving(core, vec![core.members.client(mate)]),
+    };
+    tokio::select! {
+        ended = use_member(core, (index, client, &sound), outgoing, state, complaint) => ended,
+        mate = first_to_do_better(&sound, &mates, is_saving) => Err(mate.into()),
+    }
+}
+
+/// The first that says so is asked first from then on.
+async fn is_any_saving(core: &Handle, nodes: Vec<Client>) -> bool {
+    let ask = |node: Client| async move {
+        let status = core.members.status_at(&node).await;
+        let is_saving = status.is_ok_and(|it| it.condition == Condition::Saving);
+        if is_saving {
+            node.prefer_this_node();
+        }
+        is_saving
+    };
+    FuturesUnordered::from_iter(nodes.into_iter().map(ask)).any(std::future::ready).await
+}
+
 async fn use_member(
     core: &Handle,
-    (index, sound): (usize, &Notify),
+    (index, node, sound): (usize, &Client, &Notify),
     outgoing: &mut Outgoing,
     state: &watch::Sender<LinkState>,
     complaint: &mut String,
 ) -> Result<Infallible> {
     let (client, began) = (&core.members.client(index), Instant::now());
     let mut caught = core.members.caught.subscribe();
-    core.members.status_of(index).await?;
     let has_others = || core.members.count() > 1 || client.node_count() > 1;
     let is_saving = || state.borrow().condition == Some(Condition::Saving);
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
-        let (mut sender, mut receiver) = client.stream().await?;
+        let (mut sender, mut receiver) = node.stream().await?;
         // The engine sends all that is still open again.
         while outgoing.try_recv().is_ok() {}
         core.tell(Event::Connected).await;
@@ -152,7 +185,7 @@ async fn use_member(
     };
     let watching = async {
         loop {
-            let status = core.members.status_of(index).await?;
+            let status = core.members.status_at(node).await?;
             let condition = status.condition;
             let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
             let may_stay = is_sound || !has_others() || began.elapsed() < SHORTEST_TURN;

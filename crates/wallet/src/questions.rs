@@ -86,8 +86,11 @@ impl Members {
 
     /// Fails unless the member is in this head. Another head's history would show nothing paid.
     pub async fn status_of(&self, index: usize) -> Result<Status> {
+        self.status_at(&self.client(index)).await
+    }
+
+    pub async fn status_at(&self, client: &Client) -> Result<Status> {
         let patience = if self.count() > 1 { SHORT_STATUS_TIMEOUT } else { STATUS_TIMEOUT };
-        let client = self.client(index);
         let status = timeout(patience, client.status()).await;
         let status = status.context("it does not answer")??.member;
         ensure!(status.head == self.head, "it is in head {}, not in the manifest's", status.head);

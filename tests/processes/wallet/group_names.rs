@@ -105,10 +105,6 @@ async fn a_wallet_leaves_a_cut_off_node_if_each_has_a_url() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a name's other addresses are no mates")]
 async fn a_wallet_leaves_a_cut_off_node_if_the_group_has_one_name() {
-    assert!(
-        leaves_within(20, name_for).await,
-        "known issue: a name's other addresses are no mates"
-    );
+    assert!(leaves_within(20, name_for).await, "a name's other addresses are no mates");
 }
