@@ -15,6 +15,8 @@ mod index;
 mod own_lane;
 mod owner_tree;
 mod pages;
+#[cfg(test)]
+mod read_costs;
 mod records;
 mod redo;
 mod room;

@@ -113,6 +113,8 @@ impl<T> Index<u32> for Slots<T> {
     type Output = T;
 
     fn index(&self, slot: u32) -> &T {
+        #[cfg(test)]
+        crate::read_costs::count_visit();
         &self.values[slot as usize]
     }
 }

@@ -78,6 +78,8 @@ impl<T> Index<u32> for Slab<T> {
     type Output = T;
 
     fn index(&self, slot: u32) -> &T {
+        #[cfg(test)]
+        crate::read_costs::count_visit();
         let (chunk, offset) = locate(slot);
         &self.chunks[chunk][offset]
     }

@@ -85,7 +85,11 @@ impl Offers {
     }
 
     fn under(&self, hash: u64, first: u64) -> impl Iterator<Item = (u64, OpenOffer)> {
-        self.index.range((hash, first)..=(hash, u64::MAX)).map(|(_, it)| (*it, self.all[it].0))
+        self.index.range((hash, first)..=(hash, u64::MAX)).map(|(_, it)| {
+            #[cfg(test)]
+            crate::read_costs::count_visit();
+            (*it, self.all[it].0)
+        })
     }
 
     fn hashes(&self, open: &OpenOffer) -> [u64; 6] {

@@ -18,6 +18,7 @@ mod model;
 mod object_store;
 mod other_files;
 mod payments;
+mod read_costs;
 mod recycling;
 mod settled;
 mod statements;
