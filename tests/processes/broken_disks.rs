@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use headwater_client::api::Condition;
+use headwater_client::api::{Condition, ErrorCode};
 use headwater_devnet::{Process, wait_for};
 use headwater_files::KIT_FILE;
 use headwater_format::encode;
@@ -207,11 +207,53 @@ async fn a_node_that_cannot_read_its_newest_segment_says_so_and_goes_on_once_it_
     assert!(certified(&net, net.member(member(0))).await >= Some(saved));
 }
 
+/// Returns the status of member 0, once that has read its kit and heard from the ledger.
+async fn status_without_log(net: &Net, saved: u64) -> headwater_client::api::Status {
+    let client = net.client(member(0)).unwrap();
+    let status = || async {
+        let status = client.status().await?.member;
+        anyhow::ensure!(status.certified >= Some(saved) && status.ledger.is_some());
+        Ok(status)
+    };
+    wait_for(Some(net.member(member(0))), status).await.unwrap()
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: no status while the log cannot be read")]
-async fn a_node_that_cannot_read_its_newest_segment_gives_its_status() {
-    let (net, _) = stopped_pair().await;
+async fn a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_on_an_order() {
+    let (net, saved) = stopped_pair().await;
     start_on_unreadable_log(&net).await;
-    let status = net.client(member(0)).unwrap().status().await;
-    assert!(status.is_ok(), "known issue: no status while the log cannot be read");
+    let (status, client) = (status_without_log(&net, saved).await, net.client(member(0)).unwrap());
+    println!("{}", serde_json::json!(client.status().await.unwrap()));
+    assert_eq!(status.condition, Condition::Halted);
+    assert!(status.halted.as_ref().is_some_and(|it| it.contains("data folder")), "{status:?}");
+    let code = |error: headwater_client::Error| error.code();
+    assert_eq!(code(client.manifest().await.unwrap_err()), Some(ErrorCode::NotReady));
+    let (head, best) = (status.head, status.certified.unwrap());
+    assert_eq!(code(client.close(head).await.unwrap_err()), Some(ErrorCode::ConfirmationNeeded));
+    assert_eq!(
+        code(client.close_from(head, best + 1).await.unwrap_err()),
+        Some(ErrorCode::Conflict)
+    );
+    client.close_from(head, best).await.unwrap();
+    let settled = || async {
+        net.ledger_admin()?.mine(1).await?;
+        anyhow::Context::context(net.ledger_client().settled_header(head).await?, "not settled")
+    };
+    assert_eq!(wait_for(Some(net.member(member(0))), settled).await.unwrap().number, best);
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+}
+
+#[tokio::test]
+async fn an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log() {
+    let (net, saved) = stopped_pair().await;
+    let moves = start_on_unreadable_log(&net).await;
+    let head = status_without_log(&net, saved).await.head;
+    net.ledger().unwrap().stop().await.unwrap();
+    let client = net.client(member(0)).unwrap();
+    client.close_from(head, saved).await.unwrap();
+    for (segment, away) in moves {
+        fs::rename(away, segment).unwrap();
+    }
+    wait_for(Some(net.member(member(0))), || async { Ok(client.manifest().await?) }).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Closing).await;
 }

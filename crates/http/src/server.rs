@@ -87,10 +87,10 @@ impl Server {
         self.listener.serve_within(router, pools, shutdown).await;
     }
 
-    /// Answers every request with `not_ready`, until it is dropped. Anyone can read `why`.
-    pub async fn refuse_all(&self, why: &'static str) {
+    /// Answers all but `routes` with `not_ready`, until it is dropped. Anyone can read `why`.
+    pub async fn serve_meanwhile(&self, routes: axum::Router, why: &'static str) {
         let refuse = move || async move { Problem::new(ErrorCode::NotReady, why) };
-        self.listener.serve_meanwhile(axum::Router::new().fallback(refuse), self.pools()).await;
+        self.listener.serve_meanwhile(routes.fallback(refuse), self.pools()).await;
     }
 
     fn pools(&self) -> Pools {

@@ -149,4 +149,3 @@ impl Seen {
         (!wants_earlier && !wants_later).then_some(self.tip)
     }
 }
-

@@ -27,6 +27,7 @@ mod tickets;
 mod tower;
 mod upgrading;
 mod voting_thread;
+mod waiting_member;
 
 pub use config::*;
 pub use exit_kit::read_log;

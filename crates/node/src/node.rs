@@ -16,7 +16,7 @@ use headwater_ledger_net::{
     LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread, watch_fuel_key,
 };
 use headwater_release::{Image, Staging};
-use headwater_server::Backend;
+use headwater_server::{Backend, Call};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -35,6 +35,7 @@ use crate::second_look::Folder;
 use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
 use crate::upgrading::{Upgrader, release};
+use crate::waiting_member::WaitingMember;
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
@@ -169,7 +170,18 @@ async fn start(
             anyhow::Ok((kit_file, storage::open(&config, &manifest, certificate, inputs)?))
         }
     });
-    let (kit_file, stored) = crate::opening::explain_wait(&server, opening).await??;
+    let mut waiting = WaitingMember {
+        config: &config,
+        membership: &membership,
+        folder: &folder,
+        ledger: &ledger,
+        keys: headwater_head::NodeKeys { head: head_key.clone(), fuel: fuel_key.clone() },
+        next_keys: next_keys.clone(),
+        order: None,
+    };
+    let (kit_file, stored) =
+        crate::opening::serve_meanwhile(&server, &mut waiting, opening).await??;
+    let order = waiting.order;
     let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
     if let Some(bucket) = bucket {
         use_bucket(
@@ -244,6 +256,9 @@ async fn start(
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
+    if let Some(request) = order {
+        let _ = calls.try_send(Call::Request { request, reply: oneshot::channel().0 });
+    }
     let keys = membership.clone();
     let staging = Staging::start(release(), programs, path.clone(), move || keys.fuel_keys());
     let upgrader = Upgrader::new(

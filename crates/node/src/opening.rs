@@ -12,8 +12,11 @@ use headwater_store::{Database, Disk, Log, RealDisk, SlowDisk, StoreConfig, Summ
 use crate::Config;
 use crate::config::Testing;
 use crate::patience::Patience;
+use crate::waiting_member::WaitingMember;
 
 const USUAL_OPENING: Duration = Duration::from_secs(3);
+/// Errors that pass are over by then, and should page nobody.
+const LONG_OPENING: Duration = Duration::from_secs(20);
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
 /// Fails only for a mistake. The early guard contests and settles meanwhile.
@@ -31,14 +34,23 @@ pub fn open_store(config: &Config, head: HeadId) -> io::Result<(Log, Database, S
     }
 }
 
-/// If the `opening` takes long, callers are told so instead of waiting for it.
-pub async fn explain_wait<T>(server: &Server, opening: impl Future<Output = T>) -> T {
+/// If the `opening` takes long, callers are told so instead of waiting for it. Later, `member` gives
+/// the status and takes an order to close.
+pub async fn serve_meanwhile<T>(
+    server: &Server,
+    member: &mut WaitingMember<'_>,
+    opening: impl Future<Output = T>,
+) -> T {
     let why = "this node has yet to open its data folder, and its log says if a file gives errors. It \
-               still contests and settles. To close the head meanwhile, run `headwater exit` on \
-               the exit kit in that folder";
+               still contests and settles. If that lasts, it gives its status and takes an order to \
+               close. Or run `headwater exit` on the exit kit in that folder";
     let refusing = async {
         tokio::time::sleep(USUAL_OPENING).await;
-        server.refuse_all(why).await;
+        let refuse_all = || server.serve_meanwhile(Default::default(), why);
+        let _ = tokio::time::timeout(LONG_OPENING - USUAL_OPENING, refuse_all()).await;
+        let Err(error) = member.serve(server, why).await;
+        tracing::error!("cannot give a status until the data folder has opened: {error:#}");
+        refuse_all().await;
         std::future::pending().await
     };
     tokio::select! {

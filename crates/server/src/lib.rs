@@ -42,3 +42,10 @@ pub async fn serve(server: Server, backend: Backend, shutdown: impl Future<Outpu
     };
     server.serve(router, shutdown).await;
 }
+
+/// For a node that has yet to open its data folder. Serves only the status and the order to close,
+/// until it is dropped, and refuses all else with `why`.
+pub async fn serve_meanwhile(server: &Server, backend: Backend, why: &'static str) {
+    let app = Arc::new(App::new(backend, server));
+    server.serve_meanwhile(routes::without_data(app), why).await;
+}

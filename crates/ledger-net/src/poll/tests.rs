@@ -119,9 +119,11 @@ async fn run_trials(block_ms: u64, failure: Failure, doomed: usize) {
         block_ms: watch::Sender::new(0),
         offer_answered,
     };
-    let (line, block) = (Scripted { site: site.clone(), new: None }, Duration::from_millis(block_ms));
+    let (line, block) =
+        (Scripted { site: site.clone(), new: None }, Duration::from_millis(block_ms));
     let ((queries, asked), (sender, mut sightings)) = (watch::channel(None), mpsc::channel(1));
-    let (seen, height) = (watch::Sender::new(0), || site.lock().ledger.view(&tip_query()).tip.height);
+    let (seen, height) =
+        (watch::Sender::new(0), || site.lock().ledger.view(&tip_query()).tip.height);
     let guard = async {
         loop {
             queries.send_replace(Some(tip_query()));

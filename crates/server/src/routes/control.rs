@@ -35,7 +35,7 @@ pub fn routes() -> Routes {
         .route("/v1/group/retire", post(retire))
 }
 
-async fn close(State(app): Shared, body: Body) -> Result<Taken> {
+pub async fn close(State(app): Shared, body: Body) -> Result<Taken> {
     let CloseOrder { confirm, least_snapshot } = body.json()?;
     require_confirmation(&app, confirm)?;
     let request = least_snapshot

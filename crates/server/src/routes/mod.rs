@@ -22,6 +22,7 @@ use std::sync::Arc;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
+use axum::routing::{get, post};
 use headwater_api::{ApiError, HEAD_HEADER};
 use headwater_format::HeadId;
 
@@ -52,14 +53,23 @@ const WITH_QUERY: [&str; 17] = [
     "/stream",
 ];
 
-pub fn router(app: Arc<App>) -> axum::Router {
+fn guarded(app: &Arc<App>, scope: Scope, routes: Routes) -> Routes {
     let charge = from_fn_with_state(app.clone(), charge_token);
     let own_head = from_fn_with_state(app.head, refuse_other_heads);
-    let guard = |scope, routes: Routes| {
-        let routes = routes.route_layer(from_fn(refuse_stray_query)).route_layer(own_head.clone());
-        let routes = routes.route_layer(charge.clone()).route_layer(from_fn(keep_to_accounts));
-        app.access.guard_by_account(scope, routes)
-    };
+    let routes = routes.route_layer(from_fn(refuse_stray_query)).route_layer(own_head);
+    let routes = routes.route_layer(charge).route_layer(from_fn(keep_to_accounts));
+    app.access.guard_by_account(scope, routes)
+}
+
+pub fn without_data(app: Arc<App>) -> axum::Router {
+    let reads = prometheus::routes().route("/v1/status", get(status::status));
+    let orders = Routes::new().route("/v1/head/close", post(control::close));
+    let all = guarded(&app, Scope::Read, reads).merge(guarded(&app, Scope::Admin, orders));
+    all.merge(page::routes()).with_state(app)
+}
+
+pub fn router(app: Arc<App>) -> axum::Router {
+    let guard = |scope, routes| guarded(&app, scope, routes);
     let past = transfers::read_routes()
         .merge(balances::horizon_route())
         .merge(snapshots::routes())

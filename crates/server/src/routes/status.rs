@@ -20,7 +20,7 @@ pub fn routes() -> Routes {
         .route("/v1/exit-kit", get(exit_kit))
 }
 
-async fn status(
+pub async fn status(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
 ) -> Result<Json<SummarizedStatus>> {

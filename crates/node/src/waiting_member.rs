@@ -1,0 +1,162 @@
+//! Gives the status, and takes an order to close, while a start waits for its data folder.
+//!
+//! It runs a member whose log has failed, and which has only the best certificate that can be read.
+//! That member has no link, so it vouches for nothing, and an order must name its least snapshot.
+//! It sends the ledger only an ordered close. The [early guard](crate::early_guard) does the rest.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use headwater_format::Operation;
+use headwater_group::{Core, Replica};
+use headwater_head::{
+    Effect, Event, Incarnation, JobKind, Member, NodeKeys, Reply, Request, Tuning,
+};
+use headwater_http::Server;
+use headwater_ledger_net::{LedgerClient, Offers, Polls, Stamp};
+use headwater_server::{Backend, Call};
+use headwater_store::{Database, FakeDisk, StoreConfig};
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+use crate::amending::Membership;
+use crate::driver::CALL_CAPACITY;
+use crate::second_look::Folder;
+use crate::tickets::Tickets;
+use crate::{Config, clock, release};
+
+const WHY: &str = "its data folder has yet to open, and its log says if a file gives errors";
+
+pub struct WaitingMember<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    pub folder: &'a Folder,
+    pub ledger: &'a LedgerClient,
+    pub keys: NodeKeys,
+    pub next_keys: Option<NodeKeys>,
+    /// The order that it has accepted, which the real member must be given.
+    pub order: Option<Request>,
+}
+
+impl WaitingMember<'_> {
+    /// Until it is dropped.
+    pub async fn serve(&mut self, server: &Server, refusal: &'static str) -> Result<Infallible> {
+        let (folder, config) = (self.folder, self.config);
+        let (core, db) = self.empty_member()?;
+        let ledger = self.ledger.expecting(Stamp::known_from(&folder.manifest, None));
+        let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
+        let manifest = watch::Sender::new(folder.manifest.clone());
+        let backend = Backend {
+            calls,
+            saved: watch::channel(0).1,
+            tuning: Tuning::default(),
+            db: db.clone(),
+            manifest: manifest.subscribe(),
+            names: self.membership.names.subscribe(),
+            preparations: mpsc::channel(1).0,
+            is_exposed: watch::channel(false).1,
+            release: release().to_string(),
+            upgrade: watch::channel(None).1,
+            ledger: ledger.clone(),
+            shares_fuel_key: watch::channel(false).1,
+            plain_cursors_until: 0,
+            cores: config.cores,
+            cursor_key: rand::random(),
+            data_dir: config.data.clone(),
+            link_bytes_sent: &crate::link::SENT_BYTES,
+            stages: watch::channel(Vec::new()).1,
+        };
+        let serving = headwater_server::serve_meanwhile(server, backend, refusal);
+        Ok(tokio::join!(serving, self.drive(core, &db, &ledger, call_queue, &manifest)).1)
+    }
+
+    /// Its store is in memory, and stays empty.
+    fn empty_member(&self) -> Result<(Core, Database)> {
+        let (manifest, now) = (&self.folder.manifest, clock::now());
+        let (disk, head) = (Arc::new(FakeDisk::new(0)), manifest.head_id());
+        let (_, db, summary) = headwater_store::open(disk, head, StoreConfig::default())?;
+        let config = headwater_head::Config {
+            manifest: (**manifest).clone(),
+            head_key: self.keys.head.clone(),
+            fuel_key: self.keys.fuel.clone(),
+            incarnation: Incarnation::new(head, now.wall_ms, rand::random(), &self.keys.head),
+            has_tower: self.config.tower.is_some(),
+            tuning: Tuning::default(),
+        };
+        let mut core = match &self.config.group {
+            None => Core::Lone(Box::new(Member::new(config, summary, now))),
+            Some(group) => {
+                let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
+                let group = headwater_group::Config { name, nodes };
+                Core::Grouped(Box::new(Replica::new(group, config, summary, &db, now)))
+            }
+        };
+        let keys = self.next_keys.clone().map(|it| Event::Keys(Box::new(it)));
+        for event in keys.into_iter().chain([Event::LogFailed(WHY.into())]) {
+            core.handle(now, headwater_group::Event::Member(event));
+        }
+        Ok((core, db))
+    }
+
+    async fn drive(
+        &mut self,
+        mut core: Core,
+        db: &Database,
+        ledger: &LedgerClient,
+        mut calls: mpsc::Receiver<Call>,
+        manifest: &watch::Sender<Arc<headwater_format::Manifest>>,
+    ) -> Infallible {
+        let (queries, offers) = (watch::Sender::new(None), Offers::start(ledger));
+        let mut polls = Polls::start(ledger, &queries.subscribe());
+        let ((found, mut best), (_, no_window)) = (watch::channel(None), watch::channel(()));
+        let known = || manifest.borrow().clone();
+        let mut reading =
+            std::pin::pin!(self.folder.keep_reading(&known, None, &no_window, &found));
+        let (mut tickets, mut orders) = (Tickets::default(), std::collections::HashMap::new());
+        loop {
+            let mut events = Vec::new();
+            for effect in core.poll(clock::now()) {
+                let headwater_group::Effect::Member(effect) = effect else { continue };
+                match effect {
+                    Effect::Reply { ticket, reply } => {
+                        let is_accepted = matches!(reply, Reply::Accepted | Reply::AcceptedForNow);
+                        let order = orders.remove(&ticket).filter(|_| is_accepted);
+                        self.order = self.order.take().or(order);
+                        tickets.reply(ticket, reply);
+                    }
+                    Effect::Offer(transfer) => {
+                        let is_ordered = self.order.is_some() || !orders.is_empty();
+                        let operation = transfer.body.operation.as_deref();
+                        if is_ordered && matches!(operation, Some(Operation::Close { .. })) {
+                            offers.send(transfer);
+                        }
+                    }
+                    Effect::Run(job) if matches!(job.kind(), JobKind::Quick | JobKind::Compute) => {
+                        events.push(Event::Done(job.run(db)));
+                    }
+                    Effect::Follow(query) => _ = queries.send_replace(Some(query)),
+                    Effect::Manifest { known, .. } => _ = manifest.send_replace(known),
+                    _ => {}
+                }
+            }
+            if events.is_empty() {
+                let idle = core.wake_at_us().saturating_sub(clock::mono_us());
+                events.extend(tokio::select! {
+                    sighting = polls.next() => Some(Event::Ledger(Box::new(sighting))),
+                    Ok(()) = best.changed() => best.borrow().clone().map(Event::FoundOnDisk),
+                    Some(call) = calls.recv() => Some(tickets.admit(call)),
+                    () = sleep(Duration::from_micros(idle)) => None,
+                    () = &mut reading => unreachable!("it was given no end"),
+                });
+            }
+            for event in events {
+                if let Event::Request { ticket, request: it @ Request::CloseFrom { .. } } = &event {
+                    orders.insert(*ticket, it.clone());
+                }
+                core.handle(clock::now(), headwater_group::Event::Member(event));
+            }
+        }
+    }
+}
