@@ -81,6 +81,10 @@ impl Connection {
         self.0.closer.cancelled().await;
     }
 
+    pub(crate) fn note_reuse(&self) {
+        self.slot().iter().for_each(Share::note_reuse);
+    }
+
     pub(crate) fn release_slot(&self) {
         *self.slot() = None;
     }

@@ -1,5 +1,6 @@
 //! Accepts connections, with or without TLS, and serves a router on them.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{net::SocketAddr, pin::pin, time::Duration};
 
 use anyhow::{Context, ensure};
@@ -206,7 +207,11 @@ impl Conversation {
     ) -> anyhow::Result<()> {
         let Self { connection, router, mut stopping } = self;
         let router = TowerToHyperService::new(router);
+        let requests = AtomicU64::new(0);
         let service = service_fn(move |mut request: hyper::Request<_>| {
+            if requests.fetch_add(1, Relaxed) == 1 {
+                connection.note_reuse();
+            }
             request.extensions_mut().insert(connection.clone());
             router.call(request)
         });

@@ -1,7 +1,7 @@
 //! A bounded resource, shared fairly: anyone may use what is free, and once nothing is, whoever
 //! holds the most gives way.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -43,6 +43,18 @@ struct Holding {
     total: usize,
     /// Oldest first.
     portions: BTreeMap<u64, Portion>,
+    /// Those of them that nobody has [used again](Share::note_reuse).
+    used_once: BTreeSet<u64>,
+}
+
+impl Holding {
+    /// A stuck relay keeps its callers' abandoned tries open, and the oldest connection is then one
+    /// that works. But new ones keep half of the room, or they would have no time to be used.
+    fn first_to_give_way(&self) -> Option<u64> {
+        let used_once =
+            self.used_once.first().filter(|_| 2 * self.used_once.len() >= self.portions.len());
+        used_once.or(self.portions.keys().next()).copied()
+    }
 }
 
 struct Portion {
@@ -80,13 +92,14 @@ impl Pool {
         all.used += amount;
         let own = all.by_holder.entry(holder).or_default();
         own.total += amount;
+        own.used_once.insert(number);
         own.portions
             .insert(number, Portion { amount, since: Instant::now(), closer: closer.clone() });
         Some(Share { pool: self.clone(), holder, number })
     }
 
-    /// Returns once something is free. If need be it closes the greediest holder's oldest
-    /// connection, when that has had `grace` to be done.
+    /// Returns once something is free. If need be it closes an old connection of the greediest
+    /// holder's, when that has had `grace` to be done.
     pub(crate) async fn make_room(&self, grace: Duration) {
         while !self.lock().make_room(grace) {
             sleep(ROOM_POLL).await;
@@ -110,8 +123,9 @@ impl Holdings {
 
     fn make_room(&mut self, grace: Duration) -> bool {
         if self.used >= self.capacity
-            && let Some((holder, _, number, oldest)) = self.greediest()
-            && oldest.since.elapsed() >= grace
+            && let Some((holder, ..)) = self.greediest()
+            && let Some(number) = self.by_holder[&holder].first_to_give_way()
+            && self.by_holder[&holder].portions[&number].since.elapsed() >= grace
             && let Some(portion) = self.remove(holder, number)
         {
             portion.closer.cancel();
@@ -122,6 +136,7 @@ impl Holdings {
     fn remove(&mut self, holder: Holder, number: u64) -> Option<Portion> {
         let holding = self.by_holder.get_mut(&holder)?;
         let portion = holding.portions.remove(&number)?;
+        holding.used_once.remove(&number);
         holding.total -= portion.amount;
         self.used -= portion.amount;
         if holding.portions.is_empty() {
@@ -134,6 +149,13 @@ impl Holdings {
 impl Share {
     pub(crate) fn holder(&self) -> Holder {
         self.holder
+    }
+
+    /// Its connection has brought a second request, so its caller hears the answers.
+    pub(crate) fn note_reuse(&self) {
+        if let Some(holding) = self.pool.lock().by_holder.get_mut(&self.holder) {
+            holding.used_once.remove(&self.number);
+        }
     }
 }
 
@@ -174,6 +196,15 @@ mod tests {
         assert!(grab(&pool, holder(1)).is_empty());
         drop((first, second, third));
         assert_eq!(kept(&grab(&pool, holder(1))), 12);
+    }
+
+    #[tokio::test]
+    async fn connections_that_are_used_again_leave_new_ones_half_of_the_room() {
+        let pool = Pool::new(5);
+        let all = grab(&pool, holder(1));
+        all[..3].iter().for_each(|(share, _)| share.note_reuse());
+        pool.make_room(Duration::ZERO).await;
+        assert!(all[0].1.is_cancelled() && kept(&all) == 4);
     }
 
     #[tokio::test]
