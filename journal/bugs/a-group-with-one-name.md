@@ -1,11 +1,13 @@
-# A wallet is slow to leave a cut-off node if its group has one DNS name
+# A wallet was slow to leave a cut-off node if its group had one DNS name
 
-**Open. Found by** a model, reading the code.
+**Found by** a model, reading the code.
 
 **How it showed.** A real wallet had one name for two scripted nodes. The one with its stream said that it was cut off. The other said twenty times that it was saving, and the stream stayed. With a URL for each, it moved.
 
-**Cause.** The wallet finds a node's mates by URL, so here it has none. Its status requests turn to the sound address by themselves, so all looks well until a payment has waited.
+**Cause.** The wallet found a node's mates by URL, so here it had none. Its status requests turned to the sound address by themselves, so all looked well until a payment had waited.
 
-**Fix.** None was tried. The status and the stream should keep to one address, and a name's other addresses should count as mates.
+**Fix.** For one turn, the status and the stream keep to one address, and the name's other addresses count as mates. Moving the stream whenever the client prefers another address would be shorter, but any slow read would then move it.
 
-**Test.** `a_wallet_leaves_a_cut_off_node_if_the_group_has_one_name`, expected to fail. It counts an idle wallet's status requests, and so needs no clock.
+**Cost.** A turn now keeps its URL and token, so a SIGHUP ends it, and the wallet connects anew. A balancer with one address still hides which node has the stream, until that refuses a transfer.
+
+**Test.** `a_wallet_leaves_a_cut_off_node_if_the_group_has_one_name`, which was expected to fail. It counts an idle wallet's status requests, and so needs no clock.

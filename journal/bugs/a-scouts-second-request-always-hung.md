@@ -12,7 +12,7 @@ Asking only for whole views would be simpler, but would multiply the load on a l
 With that the node lagged by two blocks at most, and was still paid 0. Each dispute leaves right after a view, and so met a hung gateway too. If none has been answered for two blocks,
 the newest is now repeated in the same way.
 
-**Still open.** Probes go one at a time, and each waits out its time-out. So behind such a balancer the lease can lapse, which stalls the head.
+**Later.** [Probes had the same flaw](probes-went-one-at-a-time.md).
 
 **Cost.** A guard that is behind may fetch a short view several times. A ledger that answers no dispute for two blocks gets eight a block from each guard.
 

@@ -6,7 +6,7 @@
 
 **Fix.** After 3 s of opening, every request gets `not_ready`, which says what the node waits for, and that `headwater exit` closes from that folder. It goes by time and not by errors, so it also covers a disk that hangs. No supervisor is told that the node is ready.
 
-**Not mended.** The node still does not start until the segment reads or is moved away, as no peer can vouch for those records. It takes no order to close over the API. A group's node could take its mates' log, and does not.
+**Not mended.** The node still does not start until the segment reads or is moved away, as no peer can vouch for those records. A status and an order to close [came later](no-status-while-a-start-waits.md). A group's node could take its mates' log, and does not.
 
 **Cost.** In a start of over 3 s, callers are refused where they waited.
 

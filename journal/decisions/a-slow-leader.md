@@ -73,7 +73,7 @@ Our first threshold was half of the time that the thread ran, which any thread o
 `Hearing` now goes both ways wherever one side is a group, and also for beats. So each peer pings a leader every 100 ms, and the leader times those pings as peers time its own.
 It lags if they are late from every peer, and the follower's calls then ask for twice the bytes that the leader receives. Counting beats also covers a thin upload of a member with no transfers of its own.
 
-We thought of going by the latest peer, which would also see a router that queues each flow apart. But then every group would add an audition to the load of any peer whose upload is full.
+We thought of going by the latest peer, which would also see a router that queues each flow apart. But then every group would add an audition to the load of any peer whose upload is full. [A small and rare one](../bugs/a-thin-link-to-one-peer.md) came later.
 
 The test for "no hand-over if all three have that download" failed for another reason. A pong waited behind the peer's other messages, so the path seemed cut, and a follower's empty link reached the peer at once.
 The simulated group changed its leader every 3 s. A pong now gets three times the measured queue longer, and 2 s at most.
@@ -83,6 +83,5 @@ The build before also got one after 1.2 s, as the path seemed cut, and then two 
 
 ## What is left
 
-- A thin link that delays only some peers shows in `lateness`, but causes no audition.
 - A slower processor that gets as much time is not noticed.
 - A slow leader hands over its queue too, so the longest wait is near the time to the hand-over.

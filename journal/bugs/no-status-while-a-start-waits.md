@@ -1,0 +1,18 @@
+# A node that waited for its disk gave no status, and took no order
+
+Found by a model tester, reading the code. It is the rest of [an earlier bug](no-api-while-a-start-waits.md).
+
+**Cause.** Only a member gives a status or judges an order, and the member starts once its log has been read.
+
+**Fix.** After 20 s of waiting, the node runs a second member, on an empty store in memory, whose log counts as failed. It gets the best certificate that the folder gives, and the ledger's views.
+It has no link, so it vouches for nobody, and the usual rule makes an order name its least snapshot. Only its status, metrics and page are served, and only an ordered close goes from it to the ledger.
+Once the folder opens it is dropped, and the real member is given the order.
+
+| Other option | Verdict |
+|---|---|
+| Fill in a status by hand, and have the early guard close | The rules for an order would have a second home. |
+| Start the whole node on an empty store | [Its greeting once lost a payment](a-start-without-its-log.md), and it would need a restart when the errors pass. |
+
+**Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile.
+
+**Tests.** `a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_on_an_order`, whose first half was expected to fail, and `an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log`.
