@@ -2,6 +2,7 @@
 
 mod announced;
 mod exits;
+mod group_keys;
 mod kits;
 mod leavers;
 

@@ -16,12 +16,17 @@ use crate::support::*;
 
 /// Both members are down, and member 0 has no exit kit. Returns the snapshot that they saved last.
 async fn stopped_pair() -> (Net, u64) {
+    let (net, saved) = stopped_pair_with_kits().await;
+    fs::remove_file(net.data_folder(member(0)).join(KIT_FILE)).unwrap();
+    (net, saved)
+}
+
+async fn stopped_pair_with_kits() -> (Net, u64) {
     let net = Net::funded(spec(2)).await;
     let saved = net.send(0, 1, 5).await;
     for (_, process) in net.members() {
         process.stop().await.unwrap();
     }
-    fs::remove_file(net.data_folder(member(0)).join(KIT_FILE)).unwrap();
     (net, saved)
 }
 
@@ -220,10 +225,9 @@ async fn status_without_log(net: &Net, saved: u64) -> headwater_client::api::Sta
 
 #[tokio::test]
 async fn a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_on_an_order() {
-    let (net, saved) = stopped_pair().await;
+    let (net, saved) = stopped_pair_with_kits().await;
     start_on_unreadable_log(&net).await;
     let (status, client) = (status_without_log(&net, saved).await, net.client(member(0)).unwrap());
-    println!("{}", serde_json::json!(client.status().await.unwrap()));
     assert_eq!(status.condition, Condition::Halted);
     assert!(status.halted.as_ref().is_some_and(|it| it.contains("data folder")), "{status:?}");
     let code = |error: headwater_client::Error| error.code();
@@ -245,7 +249,7 @@ async fn a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_
 
 #[tokio::test]
 async fn an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log() {
-    let (net, saved) = stopped_pair().await;
+    let (net, saved) = stopped_pair_with_kits().await;
     let moves = start_on_unreadable_log(&net).await;
     let head = status_without_log(&net, saved).await.head;
     net.ledger().unwrap().stop().await.unwrap();

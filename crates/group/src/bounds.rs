@@ -54,6 +54,9 @@ impl Bounded for Record {
             Self::Best(it) | Self::Settled(it) => it.number().is_in_bounds(),
             Self::Rebase(number) | Self::Publish(number) => number.is_in_bounds(),
             Self::Round(it) => it.is_in_bounds(),
+            Self::Stall(Some(it)) => {
+                [it.blocks, it.time_us, it.height, it.overdue_blocks].is_in_bounds()
+            }
             Self::Marks(bytes) => decode::<Memory>(bytes).is_ok(),
             Self::Amending(_) | Self::Closers(_) | Self::Successions(_) | Self::Retirements(_) => {
                 let mut facts = Summary::default();
@@ -102,6 +105,7 @@ impl Bounded for Body {
             Self::Health(it) => {
                 let waited = it.waited.unwrap_or_default();
                 [it.term, it.certified, it.synced, waited.blocks, waited.time_us].is_in_bounds()
+                    && it.tip.is_none_or(|tip| [tip.height, tip.block_us].is_in_bounds())
             }
             Self::Status(status) => status.is_in_bounds(),
             Self::Raft(message) | Self::Relayed(Relayed::PassOn(message)) => message.is_in_bounds(),
@@ -133,5 +137,18 @@ impl Bounded for Body {
             | Self::Recalled { .. }
             | Self::Member(_) => true,
         }
+    }
+}
+
+#[test]
+fn a_tip_or_a_stall_that_would_overflow_is_refused() {
+    use borsh::BorshDeserialize;
+
+    let blank = crate::health::Health::deserialize(&mut &[0; 256][..]).unwrap();
+    for (height, is_sound) in [(7, true), (u64::MAX, false)] {
+        let tip = Some(headwater_head::Tip { height, block_us: 1 });
+        let health = Body::Health(crate::health::Health { tip, ..blank });
+        let stall = Record::Stall(Some(headwater_store::Stall { height, ..<_>::default() }));
+        assert_eq!([health.is_in_bounds(), stall.is_in_bounds()], [is_sound; 2]);
     }
 }

@@ -121,7 +121,7 @@ pub enum Effect {
         fetch: Fetch,
     },
     /// From now on, links are made under this manifest, and members are numbered by it. No link that
-    /// was begun before may be reported. A group's leader keeps its incarnation.
+    /// was begun before may be reported. A group's leader keeps its term.
     Reseated {
         manifest: Arc<Manifest>,
         head_key: Box<SecretKey>,

@@ -29,6 +29,8 @@ pub struct Membership {
     pub is_exposed: watch::Sender<bool>,
     pub addresses: watch::Sender<Addresses>,
     pub names: watch::Sender<Vec<Option<String>>>,
+    /// The present one first, and then any that is to come. One that was replaced is left out.
+    pub head_keys: watch::Sender<Vec<SecretKey>>,
     /// All that the settings have named since the start.
     keys: watch::Sender<Vec<NodeKeys>>,
     /// The manifest that numbers the members, and what the settings say of them.
@@ -38,7 +40,7 @@ pub struct Membership {
 impl Membership {
     pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
         let agreed = watch::Sender::new(Arc::new(manifest.clone()));
-        let (manifest, (addresses, names, keys, is_exposed)) =
+        let (manifest, (addresses, names, keys, head_keys, is_exposed)) =
             (watch::Sender::new(Arc::new(manifest)), <_>::default());
         let this = Self {
             manifest,
@@ -46,6 +48,7 @@ impl Membership {
             is_exposed,
             addresses,
             names,
+            head_keys,
             keys,
             listing: Mutex::new((seat, directory)),
         };
@@ -67,6 +70,7 @@ impl Membership {
 
     pub fn set_seat(&self, seat: &Manifest) {
         self.list(|listing| listing.0 = seat.clone());
+        self.choose_head_keys();
     }
 
     /// The manifest by which it numbers the members.
@@ -79,6 +83,7 @@ impl Membership {
             all.retain(|it| it.public() != keys.public());
             all.push(keys);
         });
+        self.choose_head_keys();
     }
 
     /// Each head key, followed by the fuel key that the settings named with it.
@@ -90,16 +95,16 @@ impl Membership {
         self.keys.borrow().iter().map(|it| it.fuel.clone()).collect()
     }
 
-    /// The present one first, and then any that is to come. One that was replaced is left out.
-    pub fn head_keys(&self) -> Vec<SecretKey> {
-        let (seat, mut all) =
-            (self.seat(), Vec::from_iter(self.keys.borrow().iter().map(|it| it.head.clone())));
+    fn choose_head_keys(&self) {
+        // Held to the end, or an earlier choice could be the last to be sent.
+        let (seat, _) = &*self.listing.lock().expect("a panic aborts the process");
+        let mut all = Vec::from_iter(self.keys.borrow().iter().map(|it| it.head.clone()));
         let is_present = |key: &SecretKey| seat.member_of(&key.public()).is_some();
         all.retain(|key| is_present(key) || seat.first_with(&key.public()).is_none());
         all.reverse();
         all.sort_by_key(|key| !is_present(key));
         all.truncate(2);
-        all
+        self.head_keys.send_replace(all);
     }
 
     /// Also for a firm that is no member any more.
@@ -160,7 +165,15 @@ impl Preparer {
         }
         let keys = NodeKeys { head: setup.head_key, fuel: setup.fuel_key };
         let is_listed = |it: &NodeKeys| next.member_of(&it.head.public()).is_some();
-        let next_keys = setup.next_keys.filter(is_listed);
+        let funds = setup.seat.members[setup.member].keys.funds;
+        // The file may have changed since the start, so even `head_key` may be a new one.
+        let edited = Some(keys.clone())
+            .filter(|it| present.member_funded_by(&funds) != present.member_of(&it.head.public()));
+        let next_keys = setup.next_keys.into_iter().chain(edited).find(is_listed);
+        ensure!(
+            next_keys.is_some() || is_listed(&keys) || next.member_funded_by(&funds).is_none(),
+            "this node lacks the new keys: give its settings `next_head_key` and `next_fuel_key`"
+        );
         if let Some(keys) = next_keys.clone() {
             self.require_fuel(&present, &next, &keys).await?;
             require_at_mates(setup.config.group.as_ref(), &next, &keys).await?;

@@ -235,8 +235,8 @@ async fn start(
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
         }
         Some((group, listener)) => {
-            let keys = membership.clone();
-            let identity = MateIdentity::new(head, group.name.clone(), move || keys.head_keys())?;
+            let identity =
+                MateIdentity::new(head, group.name.clone(), membership.head_keys.subscribe())?;
             peers.report_knocks(inputs.clone());
             let beats = beats.insert(Beats::start()?).clone();
             let links = link_to_mates(identity, listener, beats, nodes.clone(), inputs.clone());

@@ -185,7 +185,7 @@ impl Upgrader {
     /// Asks every member, and heeds the agreement if all say yes. Returns those that do not.
     async fn gather(&self, question: Question, is_ready: impl Future<Output = bool>) -> Vec<usize> {
         let (seat, call) = (self.membership.seat(), &Call::Ask(question.clone()));
-        let key = self.membership.head_keys().remove(0);
+        let key = self.membership.head_keys.borrow().clone().remove(0);
         let me = seat.member_of(&key.public());
         let ask = async |member| {
             if Some(member) == me { Reply::default() } else { self.ask_member(member, call).await }
@@ -210,7 +210,8 @@ impl Upgrader {
 
     /// Fails unless the rest of this member could go over too.
     async fn require_ready(&self, question: &Question) -> Result<()> {
-        let (key, call) = (self.membership.head_keys()[0].public(), &Call::Ask(question.clone()));
+        let (key, call) =
+            (self.membership.head_keys.borrow().clone()[0].public(), &Call::Ask(question.clone()));
         let ask = async |(name, address): (String, String)| {
             let reply = self
                 .ask(&address, call)
@@ -278,7 +279,7 @@ impl Upgrader {
         if question.head != self.manifest().head_id() {
             return Reply::default();
         }
-        let (keys, release) = (self.membership.head_keys(), &question.release);
+        let (keys, release) = (self.membership.head_keys.borrow().clone(), &question.release);
         let is_ready = |it: &UpgradeStatus| it.release == *release && it.obstacle.is_none();
         // An operator may have installed it by hand.
         let is_ready = self.staging.own.to_string() == *release

@@ -2,12 +2,13 @@
 //!
 //! It starts as a link to a peer does. Each side then signs the session and both names with the
 //! member's head key, which only the group's nodes have. While that key is being replaced, it signs
-//! with the old and the new, and either will do.
+//! with the old and the new, and either will do. A link lasts only while a key that proved it does.
 
 use anyhow::{Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Claim, Domain, Hash, HeadId, SecretKey, Signature, hash_of};
+use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, SecretKey, Signature, hash_of};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 use super::check_node_name;
 use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
@@ -15,23 +16,31 @@ use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
 pub struct MateIdentity {
     head: HeadId,
     name: String,
-    keys: Box<dyn Fn() -> Vec<SecretKey> + Send + Sync>,
+    keys: watch::Receiver<Vec<SecretKey>>,
     securer: Securer,
 }
 
 /// What both ends call one link.
 pub type Session = Hash;
 
+/// A node's name, and the keys that it has shown.
+type Proof = (String, Vec<PublicKey>);
+
 pub struct Shaken {
     pub stream: Stream,
     pub node: String,
+    pub proven_by: Vec<PublicKey>,
     pub session: Session,
     pub beside: Option<Session>,
 }
 
 impl Shaken {
-    fn new(Secured { stream, binding }: Secured, node: String, beside: Option<Session>) -> Self {
-        Self { stream, node, session: hash_of("group session", &binding), beside }
+    fn new(
+        Secured { stream, binding }: Secured,
+        (node, proven_by): Proof,
+        beside: Option<Session>,
+    ) -> Self {
+        Self { stream, node, proven_by, session: hash_of("group session", &binding), beside }
     }
 }
 
@@ -44,16 +53,23 @@ struct Hello {
 }
 
 impl MateIdentity {
-    pub fn new(
-        head: HeadId,
-        name: String,
-        keys: impl Fn() -> Vec<SecretKey> + Send + Sync + 'static,
-    ) -> Result<Self> {
-        Ok(Self { head, name, keys: Box::new(keys), securer: Securer::new()? })
+    pub fn new(head: HeadId, name: String, keys: watch::Receiver<Vec<SecretKey>>) -> Result<Self> {
+        Ok(Self { head, name, keys, securer: Securer::new()? })
     }
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// Completes once none of these keys lets anyone into the group.
+    pub fn all_replaced(&self, proven_by: Vec<PublicKey>) -> impl Future<Output = ()> + use<> {
+        let mut keys = self.keys.clone();
+        async move {
+            let is_proven = |key: &SecretKey| proven_by.contains(&key.public());
+            if keys.wait_for(|all| !all.iter().any(is_proven)).await.is_err() {
+                std::future::pending().await
+            }
+        }
     }
 
     /// A link for heartbeats names the link that it is `beside`.
@@ -68,9 +84,9 @@ impl MateIdentity {
             secured.send(&(self.hello(node, &secured.binding), beside)).await?;
             let reply: Result<Hello, String> = secured.receive().await?;
             let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
-            let from = self.check(hello, &secured.binding)?;
-            ensure!(from == node, "node {from} answered, not node {node}");
-            Ok(Shaken::new(secured, from, beside))
+            let proof = self.check(hello, &secured.binding)?;
+            ensure!(proof.0 == node, "node {} answered, not node {node}", proof.0);
+            Ok(Shaken::new(secured, proof, beside))
         })
         .await
     }
@@ -80,7 +96,7 @@ impl MateIdentity {
             let mut secured: Secured = self.securer.accept(socket).await?;
             let (hello, beside) = secured.receive().await?;
             let checked = self.check(hello, &secured.binding);
-            let reply = checked.as_ref().map(|from| self.hello(from, &secured.binding));
+            let reply = checked.as_ref().map(|(from, _)| self.hello(from, &secured.binding));
             secured.send(&reply.map_err(ToString::to_string)).await?;
             Ok(Shaken::new(secured, checked?, beside))
         })
@@ -89,23 +105,27 @@ impl MateIdentity {
 
     fn hello(&self, to: &str, binding: &Binding) -> Hello {
         let digest = self.digest(&self.name, to, binding);
-        let signatures = (self.keys)().iter().map(|key| key.sign(Domain::Link, &digest)).collect();
+        let signatures =
+            self.keys.borrow().iter().map(|key| key.sign(Domain::Link, &digest)).collect();
         Hello { from: self.name.clone(), to: to.to_owned(), signatures }
     }
 
-    fn check(&self, Hello { from, to, signatures }: Hello, binding: &Binding) -> Result<String> {
+    fn check(&self, Hello { from, to, signatures }: Hello, binding: &Binding) -> Result<Proof> {
         let (domain, hash) = (Domain::Link, self.digest(&from, &to, binding));
-        let is_by = |key| {
+        let is_by = |&key: &PublicKey| {
             signatures
                 .iter()
                 .take(2)
                 .any(|&signature| Claim { domain, hash, key, signature }.is_valid())
         };
-        let is_proven = (self.keys)().iter().map(SecretKey::public).any(is_by);
-        ensure!(is_proven, "it has another head key or manifest, so it is not of this group");
+        let keys = Vec::from_iter(self.keys.borrow().iter().map(SecretKey::public).filter(is_by));
+        ensure!(
+            !keys.is_empty(),
+            "it has another head key or manifest, so it is not of this group"
+        );
         let me = &self.name;
         ensure!(to == *me && from != *me, "node {me} is at this address: check [group.nodes]");
-        check_node_name(&from).map(|()| from)
+        check_node_name(&from).map(|()| (from, keys))
     }
 
     fn digest(&self, from: &str, to: &str, binding: &Binding) -> Hash {
@@ -118,16 +138,18 @@ mod tests {
     use super::*;
 
     fn node(name: &str, key: u8) -> MateIdentity {
-        MateIdentity::new(HeadId::default(), name.into(), move || {
-            vec![SecretKey::from_seed([key; 32])]
-        })
+        MateIdentity::new(
+            HeadId::default(),
+            name.into(),
+            watch::channel(vec![SecretKey::from_seed([key; 32])]).1,
+        )
         .unwrap()
     }
 
     #[test]
     fn a_hello_counts_only_with_the_members_key_in_its_own_session_and_for_its_own_node() {
         let (a, b) = (node("a", 1), node("b", 1));
-        assert_eq!(b.check(a.hello("b", &[1; 32]), &[1; 32]).unwrap(), "a");
+        assert_eq!(b.check(a.hello("b", &[1; 32]), &[1; 32]).unwrap().0, "a");
         assert!(b.check(node("a", 2).hello("b", &[1; 32]), &[1; 32]).is_err());
         assert!(b.check(a.hello("b", &[1; 32]), &[2; 32]).is_err());
         assert!(b.check(a.hello("c", &[1; 32]), &[1; 32]).is_err());

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use headwater_group::{Event, GROUP_SIZE};
 use headwater_head::LinkId;
 use tokio::net::{TcpListener, TcpStream};
@@ -97,9 +97,20 @@ impl Parties for Mates {
 }
 
 impl Mates {
-    fn proven(&self, Shaken { stream, node, .. }: Shaken, second: Stream) -> Proven<String> {
-        let beats = self.beats.clone();
-        let beside: Beside = Box::new(|link, inputs| Box::pin(beats.run(second, link, inputs)));
+    fn proven(
+        &self,
+        Shaken { stream, node, proven_by, .. }: Shaken,
+        second: Stream,
+    ) -> Proven<String> {
+        let (beats, replaced) = (self.beats.clone(), self.identity.all_replaced(proven_by));
+        let beside: Beside = Box::new(|link, inputs| {
+            Box::pin(async move {
+                tokio::select! {
+                    ended = beats.run(second, link, inputs) => ended,
+                    () = replaced => bail!("it has shown only a head key that is now replaced"),
+                }
+            })
+        });
         Proven {
             name: node.clone(),
             remote: Remote::Mate { node },

@@ -67,7 +67,8 @@ impl Peers {
         self.speaking_as = None;
     }
 
-    /// Makes all links anew under `manifest`. A group's leader stays who it is.
+    /// Makes all links anew under `manifest`. A group's leader keeps its term, and signs that anew: a
+    /// peer hands it back to a later leader, which believes only the present key.
     pub fn reseat(
         &mut self,
         manifest: Arc<Manifest>,
@@ -76,10 +77,14 @@ impl Peers {
         inputs: &Inputs,
     ) {
         self.tasks.abort_all();
+        let again = |was: Incarnation| {
+            was.term.map_or(lone, |term| lone.in_term(term, manifest.head_id(), &key))
+        };
+        let incarnation = self.speaking_as.map(again);
         self.identity = self.identity.under(manifest, key);
         self.first_link = self.mesh.port().next_link();
-        if let Some(was) = self.speaking_as {
-            self.start(if was.term.is_some() { was } else { lone }, inputs);
+        if let Some(incarnation) = incarnation {
+            self.start(incarnation, inputs);
         }
     }
 

@@ -158,7 +158,7 @@ async fn strangers_cannot_keep_a_peer_from_a_port_that_has_just_opened() {
 }
 
 fn mate(name: &str) -> MateIdentity {
-    MateIdentity::new(Default::default(), name.into(), move || vec![key(0)]).unwrap()
+    MateIdentity::new(Default::default(), name.into(), watch::channel(vec![key(0)]).1).unwrap()
 }
 
 /// The group port of node b, which leads for ever in term 7.
