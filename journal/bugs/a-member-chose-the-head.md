@@ -8,7 +8,7 @@
 
 **Fix:** Every command that signs needs `--manifest`, or an account address that names the head.
 
-**Other options and wrong guesses:** At first this also refused a member's deposit to itself. That is needless: the main ledger opens no head with that funds key unless its firm has signed.
+**Other options and wrong guesses:** At first this also refused a member's deposit to itself. We thought that needless, [wrongly](a-stolen-head-key-took-a-deposit.md).
 
 **Cost:** Scripts with neither must set `HEADWATER_MANIFEST`.
 

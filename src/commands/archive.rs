@@ -1,10 +1,12 @@
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use headwater_client::Client;
 use headwater_files::read_manifest;
+use headwater_format::Manifest;
 use headwater_reconcile::{Archive, Archiver, Verified, verify};
 
-use super::client::{LedgerArgs, NodeArgs};
+use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs};
 use crate::output::Output;
 
 /// Save a copy of a head's history, or check one.
@@ -45,8 +47,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let client = node.client()?;
             let trusted = match manifest {
                 Some(file) if ledger.is_given() => Some(ledger.newest_of(&file, &client).await?),
+                None if ledger.is_given() => Some(client.manifest().await?),
                 // The rounds themselves lead to later manifests.
                 file => file.as_deref().map(read_manifest).transpose()?,
+            };
+            let trusted = match trusted {
+                Some(trusted) if ledger.is_given() => {
+                    Some(confirmed(&client, trusted, &ledger).await?)
+                }
+                trusted => trusted,
             };
             save(
                 Archiver::open(client, trusted, ledger.client_if_given()?, &folder).await?,
@@ -89,4 +98,14 @@ async fn save(mut archiver: Archiver, follow: bool, out: Output) -> Result<()> {
     };
     out.result(&saved, text);
     Ok(())
+}
+
+/// The manifest that the ledger has in force. Fails if the member denies it.
+async fn confirmed(client: &Client, trusted: Manifest, ledger: &LedgerArgs) -> Result<Manifest> {
+    let manifest = ledger.confirm(trusted, HEAD_TIMEOUT).await?;
+    ensure!(
+        client.newest_manifest().await?.edition() >= manifest.edition(),
+        "the member lacks an amendment that the main ledger shows: use another"
+    );
+    Ok(manifest)
 }

@@ -14,13 +14,17 @@ use headwater_wallet::engine::Proven;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within};
+use super::client::{
+    HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within,
+};
 use super::prepared::Prepared;
 use super::revocation::{self, Half, Revoking};
 use crate::output::Output;
 
 /// A nonce is a height from this one to twice it. No ledger gets there, and any JSON reader keeps it exact.
 const LEAST_NONCE: u64 = 1 << 52;
+/// How long the head's half waits for the ledger.
+const LEDGER_GLANCE: Duration = Duration::from_millis(500);
 
 /// Give an account another key in this head, as when its key is stolen, and revoke its first key on the main ledger.
 ///
@@ -161,7 +165,10 @@ async fn rekey(
     let client = &client.for_head(trusted.head_id());
     let change = async |manifest| change_key((client, manifest), args, owner, out).await;
     match owner {
-        Some(_) => despite_the_ledger((client, trusted), &args.ledger, change).await,
+        Some(_) => {
+            despite_the_ledger((client, trusted), (&args.ledger, args.patience()), change, out)
+                .await
+        }
         None => change(args.ledger.follow_amendments(client, trusted).await?).await,
     }
 }
@@ -170,16 +177,33 @@ async fn rekey(
 /// show that one, so the change is tried without it. But replaced head keys could forge its proof.
 pub async fn despite_the_ledger<T>(
     (client, trusted): (&Client, Manifest),
-    ledger: &LedgerArgs,
+    (ledger, patience): (&LedgerArgs, Option<Duration>),
     change: impl AsyncFnOnce(Manifest) -> Result<T>,
+    out: Output,
 ) -> Result<T> {
-    match ledger.follow_amendments(client, trusted.clone()).await {
-        Ok(newest) => change(newest).await,
-        Err(doubt) => Err(doubt.context(match change(trusted).await {
-            Ok(_) => "the member shows the key as changed, but run this again to prove that",
-            Err(_) => "the key may not be changed",
-        })),
+    let unproven = "the member shows the key as changed, but run this again to prove that";
+    let known = ledger.confirm(trusted.clone(), LEDGER_GLANCE).await;
+    let (is_confirmed, trusted) = (known.is_ok(), known.unwrap_or(trusted));
+    let newest = match ledger.follow_amendments(client, trusted.clone()).await {
+        Ok(newest) => newest,
+        Err(doubt) => {
+            let is_shown = change(trusted).await.is_ok();
+            return Err(doubt.context(if is_shown {
+                unproven
+            } else {
+                "the key may not be changed"
+            }));
+        }
+    };
+    let done = change(newest.clone()).await?;
+    if !is_confirmed {
+        out.progress(
+            "the member shows the key as changed: waiting for the main ledger to confirm its proof",
+        );
+        let confirming = ledger.confirm(newest.clone(), patience.unwrap_or(LEDGER_TIMEOUT));
+        ensure!(newest.speaks_for(&confirming.await.context(unproven)?), unproven);
     }
+    Ok(done)
 }
 
 async fn change_key(
@@ -330,8 +354,7 @@ pub async fn is_saved(
         answer => bail!("{}. {again}", explain(answer)),
     }
     let verifier = Verifier::new(manifest.clone(), None, false);
-    let proof =
-        patiently(deadline, async || verifier.saved_body(client, transfer.id()).await).await;
+    let proof = patiently(deadline, async || verifier.saved(client, transfer.id()).await).await;
     proof.map(|_| true).map_err(|why| anyhow::anyhow!("{why:#}. {again}"))
 }
 

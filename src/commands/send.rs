@@ -76,7 +76,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                             .await?,
                     ))
                 };
-                rekey::despite_the_ledger((&client, first), &args.ledger, change).await
+                rekey::despite_the_ledger((&client, first), (&args.ledger, timeout), change, out)
+                    .await
             });
             super::block_on(async {
                 let (ledger, record) = in_head.await?;

@@ -12,7 +12,7 @@ use headwater_reconcile::{
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
-use super::client::{AssetArg, LedgerArgs, NodeArgs};
+use super::client::{AssetArg, HEAD_TIMEOUT, LedgerArgs, NodeArgs};
 use super::listed::{self, OwnAccounts};
 use crate::output::Output;
 
@@ -133,6 +133,10 @@ async fn source(args: &Args) -> Result<Source> {
             );
             args.ledger.follow_amendments(&client, client.manifest().await?).await?
         }
+    };
+    let manifest = match args.own_member {
+        true => manifest,
+        false => args.ledger.confirm(manifest, HEAD_TIMEOUT).await?,
     };
     let (client, ledger) = (client.for_head(manifest.head_id()), args.ledger.client_if_given()?);
     Ok(Source::Member(client, Trust { manifest, ledger, is_own_member: args.own_member }))

@@ -5,6 +5,7 @@ use headwater_files::{read_key, read_manifest};
 use headwater_format::{AppliedRound, Certificate, Hash, TransferId};
 use headwater_wallet::Verifier;
 
+use crate::relay::relay;
 use crate::support::*;
 use crate::wallet::liar::{Liar, Lie};
 
@@ -46,6 +47,24 @@ pub async fn cannot_make_up_history(net: &Net, paid: TransferId) {
         assert!(format!("{verdict:?}").contains("does not lead to"), "{verdict:?}");
         assert!(wallet.bears_out(&honest, paid, snapshot).await.unwrap());
     }
+
+    let first = serde_json::json!(newest.through(0));
+    let denier = relay(net.plan().member(member(0)).api_url(), move |path, _, said| {
+        if path.starts_with("/v1/manifest") {
+            said.clone_from(&first);
+        }
+    });
+    let source =
+        format!("--url {} --token-file token --ledger {}", denier.await, net.plan().ledger_url());
+    let (at, payee, newest_file) =
+        (net.folder(member(0)), net.address(member(1)), root.join("newest.json"));
+    let despite_the_denial = move || {
+        assert_fails(&at, &format!("archive save denied {source}"), "lacks an amendment");
+        // Only a statement that is tied to the present keys verifies with those.
+        run(&at, &format!("statement {payee} --to {snapshot} --out old.json {source}"));
+        run(&at, &format!("statement --verify old.json --manifest {}", newest_file.display()));
+    };
+    tokio::task::spawn_blocking(despite_the_denial).await.unwrap();
 
     liar.tell(Lie::ForgesExcerpts(Box::new(forged.clone())));
     let (payee, from) = (net.address(member(1)), snapshot - 1);

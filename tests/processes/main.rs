@@ -8,6 +8,7 @@ mod bench;
 mod broken_disks;
 mod client_cases;
 mod commands;
+mod deposit_tags;
 mod deposits;
 mod endpoints;
 mod exit;

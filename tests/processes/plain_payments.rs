@@ -95,6 +95,7 @@ async fn no_command_signs_for_a_head_that_only_the_member_names() {
     for command in [
         &format!("pay {to} 5"),
         "withdraw 5",
+        "deposit 5",
         &format!("deposit 5 --to {to}"),
         &format!("rekey {own} --no-key"),
     ] {
@@ -146,4 +147,33 @@ async fn a_deposit_from_an_account_refunds_to_its_owner() {
     let deposit = format!("deposit 5 --from {desk} --ledger {}", net.plan().ledger_url());
     let id = text(&run(net.root(), &at(&net, &honest(&net), &deposit))["id"]).parse().unwrap();
     assert_eq!(net.ledger_client().deposit(id).await.unwrap().unwrap().deposit.refund, own);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payments_snapshot_is_that_of_its_receipt() {
+    let net = Net::funded(spec(2)).await;
+    let liar = relay(honest(&net), |_, _, said| {
+        if said["outcome"] == "saved" {
+            said["snapshot"] = json!(1);
+        }
+    });
+    assert_fails(
+        net.root(),
+        &at(&net, &liar.await, &format!("pay {} 5", stranger(1))),
+        "another snapshot",
+    );
+}
+
+#[tokio::test]
+async fn a_command_that_is_given_a_ledger_believes_no_keys_that_it_has_not_confirmed() {
+    let net = Net::funded(spec(2)).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let ledger = format!("--ledger http://{}", silent.local_addr().unwrap());
+    let (pay, own) = (format!("pay {} 5", stranger(1)), net.address(member(0)));
+    for command in [&pay, &format!("rekey {own} --no-key --only head")] {
+        let command = at(&net, &honest(&net), &format!("{command} {ledger} --timeout 5"));
+        try_run(net.root(), &command).unwrap_err();
+    }
+    run(net.root(), &at(&net, &honest(&net), &format!("{pay} {ledger} --own-member")));
+    assert_eq!(balance(&net, stranger(1)).await, 5);
 }

@@ -85,7 +85,7 @@ async fn each_half_is_done_while_the_other_cannot_be_and_is_not_called_the_whole
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let waiting = desk
         .in_background(&desk.rekey(&format!("--ledger http://{}", silent.local_addr().unwrap())));
-    wait_for_log(&waiting, "in this head, only its owner").await;
+    wait_for_log(&waiting, "the member shows the key as changed").await;
     assert!(!desk.old_key_spends_in_the_head() && waiting.exit_status().is_none());
     assert_fails(folder, &desk.rekey(""), "only the head's half");
 

@@ -38,6 +38,7 @@ mod outline;
 mod page;
 mod receipt;
 mod round;
+mod tag;
 mod time;
 mod time_word;
 mod transfer;

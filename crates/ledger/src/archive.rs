@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    BlockRef, DepositId, Entry, EntryId, EventKind, Hash, HeadId, Operation, PublicKey, TransferId,
-    decode, encode,
+    BlockRef, DepositId, Entry, EntryId, EventKind, Hash, HeadId, PublicKey, TransferId, decode,
+    encode,
 };
 
 use crate::state::{Change, DepositRecord, EventKey};
@@ -146,10 +146,8 @@ impl Ledger {
             for included in &block.transactions {
                 let (id, transfer) = (included.id, &included.transfer);
                 put(Key::TransferHeight(id), encode(&block.height));
-                if let Some(Operation::Deposit(_)) = transfer.body.operation.as_deref()
-                    && let Some(tag) = transfer.witnesses.last()
-                {
-                    put(Key::Tagged(tag.key, id), encode(&id));
+                if let Some(tag) = transfer.deposit_tag() {
+                    put(Key::Tagged(tag, id), encode(&id));
                 }
             }
         }

@@ -112,9 +112,7 @@ impl Plan {
         if let Some(index) = self.page {
             state.add_paid_page(head, index);
         }
-        if let Some(Operation::Deposit(_)) = candidate.operation() {
-            state.tagged_deposits.extend(transfer.witnesses.last().map(|tag| (tag.key, id)));
-        }
+        state.tagged_deposits.extend(transfer.deposit_tag().map(|tag| (tag, id)));
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
         for (id, record) in self.deposits {
             // Made only now, as a waiting transfer is planned in every block.

@@ -72,8 +72,10 @@ pub(crate) struct Queue {
 
 impl Queue {
     fn index_tags(&mut self) {
-        let tags =
-            self.waiting.iter().filter_map(|(rank, it)| tag_of(&it.verified.0).zip(Some(*rank)));
+        let tags = self
+            .waiting
+            .iter()
+            .filter_map(|(rank, it)| it.verified.0.transfer.deposit_tag().zip(Some(*rank)));
         self.by_tag = tags.collect();
     }
 
@@ -190,7 +192,7 @@ impl Queue {
         let rank = Rank { fee: Reverse(candidate.fee()), arrival: self.arrivals };
         let eviction_rank = eviction_fee.map(|fee| Rank { fee: Reverse(fee), ..rank });
         self.by_id.insert(candidate.id, rank);
-        self.by_tag.extend(tag_of(candidate).zip(Some(rank)));
+        self.by_tag.extend(candidate.transfer.deposit_tag().zip(Some(rank)));
         self.evictable.extend(eviction_rank.zip(Some(rank)));
         self.by_place.extend(places(candidate, rules).map(|place| (place, rank)));
         self.waiting.insert(rank, Waiting { verified, eviction_rank });
@@ -207,7 +209,7 @@ impl Queue {
     fn remove(&mut self, rank: Rank) -> Option<Verified> {
         let Waiting { verified, eviction_rank } = self.waiting.remove(&rank)?;
         self.by_id.remove(&verified.0.id);
-        if let Some(tag) = tag_of(&verified.0) {
+        if let Some(tag) = verified.0.transfer.deposit_tag() {
             self.by_tag.remove(&(tag, rank));
         }
         if let Some(rank) = eviction_rank {
@@ -245,11 +247,6 @@ fn eviction_fee(candidate: &Candidate, state: &State, rules: Rules) -> Option<u6
         (Some(head), Rules::V1) => Some(state.heads[&head].manifest.terms.dispute_fee),
         (Some(_), _) => None,
     }
-}
-
-fn tag_of(candidate: &Candidate) -> Option<PublicKey> {
-    let is_deposit = matches!(candidate.operation(), Some(Operation::Deposit(_)));
-    candidate.transfer.witnesses.last().filter(|_| is_deposit).map(|it| it.key)
 }
 
 /// A revocation's key entry is a common effect, and no common input.

@@ -1,4 +1,4 @@
-//! A deposit's tag is a last witness that spends nothing. It stands for the id that its payer chose.
+//! Finds deposits by their tags, so that none is made twice under one id.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use crate::{Block, DepositState, Ledger, OfferError, Verified};
 type Tag = (Address, PublicKey);
 
 /// Whether it is a deposit that the payer has signed, that would be refunded to it or to its owner,
-/// and whose last witness is the tag.
+/// and that has the tag.
 fn is_tagged(transfer: &Transfer, (from, tag): Tag) -> bool {
     let (refunds, operation) =
         ([from, Address::owner_only(from.owner)], transfer.body.operation.as_deref());
-    transfer.witnesses.last().is_some_and(|last| last.key == tag)
+    transfer.deposit_tag() == Some(tag)
         && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
         && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
 }
@@ -90,16 +90,16 @@ impl Ledger {
     pub fn tags_of(&self, verified: &Verified) -> Vec<Tag> {
         let (candidate, inputs) = (&verified.0, &verified.transfer().body.inputs);
         let (Some(Operation::Deposit(terms)), Some(tag)) =
-            (candidate.operation(), candidate.transfer.witnesses.last())
+            (candidate.operation(), candidate.transfer.deposit_tag())
         else {
             return Vec::new();
         };
         let mut spent = inputs.iter().map(|id| self.state.entries.get(id));
         // With an input gone, it is in a block already, or is refused for that.
-        if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag.key))) {
+        if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag))) {
             return Vec::new();
         }
-        candidate.former_tags.iter().copied().chain([(terms.refund, tag.key)]).collect()
+        candidate.former_tags.iter().copied().chain([(terms.refund, tag)]).collect()
     }
 
     /// Refuses a deposit that could be credited beside another of its payer's with the same tag,

@@ -9,6 +9,7 @@ mod stall;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
@@ -17,6 +18,7 @@ use headwater_format::{Address, HeadAddress, HeadId, Manifest, SecretKey};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Setup, Verifier};
+use tokio::time::timeout;
 
 pub use amounts::{AssetArg, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
@@ -110,6 +112,16 @@ impl Member {
 impl LedgerArgs {
     pub fn is_given(&self) -> bool {
         self.ledger.is_some()
+    }
+
+    /// The later of `trusted` and the one that the ledger, if it is given, has in force. A member
+    /// could hide an amendment, and forge proofs with the keys that it replaced.
+    pub async fn confirm(&self, trusted: Manifest, patience: Duration) -> Result<Manifest> {
+        let verifier = Verifier::new(trusted, self.client_if_given()?, false);
+        let confirmed = timeout(patience, verifier.confirmed_manifest()).await.ok().context(
+            "the main ledger has not been heard, so the head's keys may have been replaced: check --ledger",
+        )?;
+        Ok(Arc::unwrap_or_clone(confirmed))
     }
 
     /// The manifest that is in force, from a `trusted` one. A later one may be announced, and never be.

@@ -10,7 +10,7 @@ use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal, Signed};
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    self as format, Address, Answer, HeadAddress, HeadId, Manifest, PublicKey, SecretKey, Transfer,
+    self as format, Address, Answer, HeadAddress, HeadId, Manifest, SecretKey, Transfer,
     TransferId, Unit,
 };
 use headwater_wallet::engine::old::Memo;
@@ -201,25 +201,6 @@ impl PayerArgs {
 
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
         self.require_head()?;
-        self.members_manifest(client).await
-    }
-
-    /// For a deposit to the payer's own `owner`. A head on the main ledger that has that key as a
-    /// member's was opened by its own firm, so it need not be named.
-    pub async fn manifest_for_own_deposit(
-        &self,
-        client: &Client,
-        owner: PublicKey,
-    ) -> Result<Manifest> {
-        let manifest = self.members_manifest(client).await?;
-        if manifest.members.iter().all(|it| it.keys.funds != owner) {
-            self.require_head()?;
-        }
-        Ok(manifest)
-    }
-
-    /// It is proven for its head, but that may be of the member's choosing.
-    async fn members_manifest(&self, client: &Client) -> Result<Manifest> {
         self.note_formers()?;
         let shown = within(self.head_patience(), client.newest_manifest()).await?;
         let trusted = match &self.manifest {
@@ -248,6 +229,13 @@ impl PayerArgs {
         }
     }
 
+    /// Takes `file`, if it is there, for the manifest of a head that is not named otherwise.
+    pub fn default_to_manifest(&mut self, file: &Path) {
+        if self.require_head().is_err() && file.exists() {
+            self.manifest = Some(file.into());
+        }
+    }
+
     /// Fails unless the user has said which head it is. A member could make one up, with keys and
     /// decimals of its own. A payee could be in league with it, so its address does not count.
     fn require_head(&self) -> Result<()> {
@@ -263,6 +251,7 @@ impl PayerArgs {
         let ledger = self.ledger.client_if_given()?;
         let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
         let nodes = node.nodes(client, verifier.head(), self.own_member)?;
+        verifier.note_own(&nodes);
         Ok(Member { client: client.for_head(verifier.head()), verifier, nodes })
     }
 

@@ -183,12 +183,14 @@ impl Plain<'_> {
     /// Fails if a final answer is not proven. A rejection must hold for every try.
     async fn check(&self, signed: &Signed, answer: Answer) -> Result<()> {
         let Member { client, verifier, .. } = self.member;
-        let saved_body =
-            |id| patiently(self.deadline, async move || verifier.saved_body(client, id).await);
+        let saved = |id| patiently(self.deadline, async move || verifier.saved(client, id).await);
         match answer {
-            Answer::Saved { .. } => _ = saved_body(signed.transfer.id()).await?,
+            Answer::Saved { snapshot } => anyhow::ensure!(
+                saved(signed.transfer.id()).await?.0 == snapshot,
+                "its receipt is of another snapshot"
+            ),
             Answer::Rejected(Rejection::Spent { by }) => anyhow::ensure!(
-                signed.is_excluded_by(&saved_body(by).await?),
+                signed.is_excluded_by(&saved(by).await?.1),
                 "transfer {by} does not stand in its way"
             ),
             Answer::Rejected(_) => {

@@ -35,6 +35,7 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
 ///
 /// If it times out or is interrupted, run the same command again: that cannot deposit twice.
+/// If nothing else names the head, it reads manifest.json in this folder.
 #[derive(clap::Args)]
 #[command(mut_arg("key", |key| key.required(false).required_unless_present("prepare")))]
 pub struct Args {
@@ -67,7 +68,8 @@ pub struct Args {
     node: NodeArgs,
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
+pub fn run(mut args: Args, out: Output) -> Result<()> {
+    args.payer.default_to_manifest(Path::new("manifest.json"));
     args.asset.check_usage(args.amount.as_deref())?;
     out.start_logging();
     super::block_on(async {
@@ -96,10 +98,7 @@ impl Order {
     async fn new(args: &Args, key: Option<SecretKey>, from: Address) -> Result<Self> {
         let amount = args.amount.as_ref().context("give an amount")?;
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
-        let manifest = match args.to.is_none_or(|to| to.plain().owner == from.owner) {
-            true => args.payer.manifest_for_own_deposit(&client, from.owner).await?,
-            false => args.payer.manifest(&client).await?,
-        };
+        let manifest = args.payer.manifest(&client).await?;
         let client = client.for_head(manifest.head_id());
         let mut purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
@@ -107,7 +106,7 @@ impl Order {
             purse.note_id(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
         }
         let to = args.to.unwrap_or(from.into());
-        let verifier = Verifier::new(manifest.clone(), None, false);
+        let verifier = Verifier::new(manifest.clone(), Some(ledger), false);
         let address = verifier.payee(&client, to).await.context(NOT_THIS_RUN)?;
         let unit = args.asset.among(&manifest.units())?;
         let entry = Entry { amount: amount_in(&unit, amount)?, address, asset: unit.asset };

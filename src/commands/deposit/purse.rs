@@ -71,8 +71,7 @@ impl Purse {
     }
 
     fn tag_on(&self, transfer: &Transfer) -> Option<PublicKey> {
-        let last = transfer.witnesses.last().map(|witness| witness.key);
-        last.filter(|key| !self.address.is_spendable_by(key))
+        transfer.deposit_tag().filter(|key| !self.address.is_spendable_by(key))
     }
 
     /// The deposits that the ledger has under `tag`, and under the same id from former addresses.
@@ -112,10 +111,13 @@ impl Purse {
         let deposit = Deposit { head, entries: vec![entry], refund, deadline };
         let fee =
             self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));
-        let mut transfer =
-            self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
-        // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
+        let mut body = self.body(Operation::Deposit(deposit), fee, valid_until, view).await?;
         let tag = id.map(|id| Self::tag(head, self.address, id));
+        if let Some((change, tag)) = body.outputs.last_mut().zip(tag.as_ref()) {
+            change.name_tag(tag.public());
+        }
+        let mut transfer = body.sign([]);
+        // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
         let tag = tag.or_else(|| may_share_id(&transfer).then(SecretKey::generate));
         transfer.witnesses.extend(tag.map(|tag| Witness::new(&tag, transfer.id())));
         Ok(transfer)
@@ -174,7 +176,7 @@ impl Purse {
         let operation = transfer.body.operation.as_deref();
         let refunds = [self.address, Address::owner_only(self.address.owner)];
         matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
-            && !self.former_tags.iter().any(|(_, tag)| transfer.is_witnessed_by(tag))
+            && !self.former_tags.iter().any(|(_, tag)| transfer.deposit_tag() == Some(*tag))
     }
 
     /// Unchanged if the key is offline, or the deposit is a former address's.

@@ -28,12 +28,16 @@ impl Verifier {
         }
     }
 
-    /// The body of a transfer that is said to be saved. Fails unless its receipt proves that.
-    pub async fn saved_body(&self, client: &Client, id: TransferId) -> Result<Body> {
+    /// The snapshot and body of a transfer that is said to be saved. Fails unless its receipt proves
+    /// that. It waits for the main ledger if it needs it, so give it a deadline.
+    pub async fn saved(&self, client: &Client, id: TransferId) -> Result<(u64, Body)> {
         let receipt = client.receipt(id).await?;
+        if !self.is_confirmed_for(client) {
+            self.confirmed_manifest().await;
+        }
         let verify =
             |manifest: &_| receipt.verify(manifest, self.settled.get().map(|it| &it.header));
-        match self.check_proof(client, &receipt.snapshot, verify).await? {
+        let snapshot = match self.check_proof(client, &receipt.snapshot, verify).await? {
             Err(BadReceipt::NeedsSettlement) => {
                 self.require_settled(client).await?;
                 self.check_proof(client, &receipt.snapshot, verify).await?
@@ -42,7 +46,7 @@ impl Verifier {
         }
         .map_err(lie)?;
         let body = receipt.transfer.filter(|_| receipt.id == id);
-        Ok(body.ok_or_else(|| lie(format!("its receipt does not show transfer {id}")))?)
+        Ok((snapshot, body.ok_or_else(|| lie(format!("its receipt does not show transfer {id}")))?))
     }
 
     /// For what an older release took on a member's word. That stands where history is gone.

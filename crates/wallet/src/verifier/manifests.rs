@@ -76,6 +76,12 @@ impl Verifier {
         Ok(())
     }
 
+    /// Waits until the main ledger, if it has one, has been heard lately.
+    pub async fn confirmed_manifest(&self) -> Arc<Manifest> {
+        while self.has_ledger() && !self.word.is_recent().await {}
+        self.manifest()
+    }
+
     /// Takes up the member's newest manifest, which may only be announced, if that is a later one.
     pub async fn follow_amendments(&self, client: &Client) -> Result<Arc<Manifest>> {
         let shown = client.newest_manifest().await?;
