@@ -171,6 +171,9 @@ pub(crate) struct Progress {
     /// The intakes that later ones have replaced, as it had grown.
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub earlier_intakes: Vec<(Scope, Intake)>,
+    /// With `whole`: the first snapshot from which its links were read again.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub first_kept: Option<u64>,
 }
 
 impl Progress {
@@ -188,11 +191,16 @@ impl Progress {
 
     pub fn note_intake(&mut self, by: Scope, new: Intake) {
         let known = self.intakes.get(&by).filter(|it| self.is_all_in(it));
-        if known.is_none_or(|it| new.spot < it.spot && self.is_all_in(&new)) {
-            let replaced = self.intakes.insert(by, new).map(|it| (by, it));
-            let has_room = self.earlier_intakes.len() < MAX_INTAKES;
-            self.earlier_intakes.extend(replaced.filter(|it| has_room && it.1 != new));
-        }
+        let other = match known {
+            Some(known) if known.spot <= new.spot => None,
+            // History has turned up, with an adoption from when it was shorter.
+            Some(_) if !self.is_all_in(&new) => Some(new),
+            _ => self.intakes.insert(by, new).filter(|it| *it != new),
+        };
+        let all = &mut self.earlier_intakes;
+        all.extend(
+            other.map(|it| (by, it)).filter(|it| all.len() < MAX_INTAKES && !all.contains(it)),
+        );
     }
 
     /// Each with the book that has made it.
@@ -298,8 +306,8 @@ impl Source {
 }
 
 #[test]
-fn a_sources_row_is_read_without_the_three_lists_that_release_0_8_0_lacked() {
+fn a_sources_row_is_read_without_the_fields_that_release_0_8_0_lacked() {
     let progress = Progress { through: 7, unnamed_vouches: Vouches::ALL, ..Progress::default() };
     let row = headwater_format::encode(&progress);
-    assert_eq!(headwater_format::decode(&row[..row.len() - 3 * 4]).ok(), Some(progress));
+    assert_eq!(headwater_format::decode(&row[..row.len() - 3 * 4 - 1]).ok(), Some(progress));
 }

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Body, EntryId, Output, TransferId};
+use headwater_mutants::mutant;
 
 use crate::blame::{Blames, TURNS_OF_A_LIAR, Teller};
-use crate::{Coin, Coins, IdHash, Listing, Pocket, Wanted};
+use crate::{Coin, Coins, IdHash, Listing, Pocket, Task, Wanted};
 
 /// A link's tip is an input too.
 const MAX_COINS: usize = MAX_INPUTS - 1;
@@ -51,10 +52,12 @@ pub struct Purse {
     pub is_in_line_for_listing: bool,
     pub pending: usize,
     /// Sums of the orders that no transfer on its way pays, each a part of the one before: those that
-    /// may yet be paid, those whose money is kept, and those that seem to have expired.
+    /// may yet be paid, those whose money is kept, and those that are about to end unpaid.
     pub owed: u128,
     pub promised: u128,
-    pub expiring: u128,
+    pub ending: u128,
+    /// The part of `promised` that is for whole batches.
+    pub batched: u128,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +81,16 @@ fn made_at(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = 
 impl Purse {
     pub fn worth(&self) -> u128 {
         self.coins.worth()
+    }
+
+    /// What this order must leave. Batches go first, and then others whose money is kept.
+    pub fn kept_from(&self, task: &Task) -> u128 {
+        match task.is_funded {
+            _ if task.batch.is_some() || mutant("wallet-keeps-no-money") => 0,
+            true if mutant("wallet-promises-money-twice") => 0,
+            true => self.batched,
+            false => self.promised,
+        }
     }
 
     /// None if it is not known.

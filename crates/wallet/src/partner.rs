@@ -142,6 +142,9 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
             // No link tells of the ids that fail then, so each wallet ends its own.
             ensure!(!is_settled, "the head has settled");
             ensure!(!has_other_book, "it has another book");
+            let could_pay =
+                condition == Some(Condition::Saving) && own.standing == Standing::StandingBy;
+            ensure!(!(could_pay && hand_over.is_in_vain()), "it keeps refusing a pending order");
             status
                 .require_paying(condition.unwrap_or(Condition::Stalled), &mut idle)
                 .map(|()| status)
@@ -157,7 +160,8 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
                 turn.put_off();
             }
             Ok(status) => {
-                let handed = hand_over.go_on(service, &partner, status.instance).await;
+                let handed =
+                    hand_over.go_on(service, &partner, status.instance, own.gone_until_ms).await;
                 let why = handed.err().map(|error| format!("{error:#}"));
                 if let Some(why) = why.filter(|why| *why != complaint) {
                     warn!(why, "the partner does not take a pending order");
@@ -175,7 +179,7 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
                         Relaxed,
                     );
                     service.core.tell(Event::TakeOver).await;
-                    (has_turn, idle) = (true, Idle::default());
+                    (has_turn, idle, hand_over) = (true, Idle::default(), HandOver::default());
                 }
             }
         }

@@ -125,6 +125,7 @@ impl<R: Rows> Engine<R> {
         let mut record = self.first_ending(record);
         let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
         if let Some(at) = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record))
+            && !self.may_follow_failure(key, &record.rivals[at], claim.created_at_ms)?
         {
             let mut rivals = std::mem::take(&mut record.rivals);
             std::mem::swap(&mut record, &mut rivals[at]);

@@ -239,14 +239,15 @@ impl<R: Rows> Engine<R> {
         }
         let owed = u128::from(order.cost()) * u128::from(open.is_owed());
         let promised = owed * u128::from(task.is_funded && task.verdict.is_none());
-        let expiring = promised * u128::from(*seems_expired);
+        let ending = promised * u128::from(*seems_expired || *line == Line::SignedUnpaid);
+        let batched = promised * u128::from(task.batch.is_some());
         purse.pending = if is_in { purse.pending + 1 } else { purse.pending - 1 };
-        let sums = [&mut purse.owed, &mut purse.promised, &mut purse.expiring];
-        for (sum, part) in sums.into_iter().zip([owed, promised, expiring]) {
+        let sums = [&mut purse.owed, &mut purse.promised, &mut purse.ending, &mut purse.batched];
+        for (sum, part) in sums.into_iter().zip([owed, promised, ending, batched]) {
             *sum = if is_in { *sum + part } else { *sum - part };
         }
         if let Some(batch) = task.batch.filter(|_| promised > 0) {
-            self.wholes.count(batch, pocket, promised, is_in);
+            self.wholes.count((batch, *arrival), pocket, promised, is_in);
         }
     }
 

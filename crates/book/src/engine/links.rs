@@ -54,7 +54,8 @@ impl<R: Rows> Engine<R> {
             self.effects.notices.push(Notice::FalseLinks);
             return self.pause_reading();
         }
-        if self.frame().is_retry && !self.go_back_to_gap(source, gap) {
+        let first_kept = links.first().map(|it| it.1.snapshot).or(end.map(|it| it.snapshot + 1));
+        if self.frame().is_retry && !self.go_back_to_gap(source, gap, first_kept) {
             self.frame().is_done = true;
             return;
         }
@@ -65,9 +66,7 @@ impl<R: Rows> Engine<R> {
             let passed = links.iter().position(|it| it.0 == position.last);
             links.drain(..passed.map_or(links.len(), |at| at + 1));
         } else if let Some(until_ms) = gap {
-            self.note_gap(source, until_ms);
-            let first_kept =
-                links.first().map(|it| it.1.snapshot).or(end.map(|it| it.snapshot + 1));
+            self.note_gap(source, until_ms, first_kept);
             self.note_gap_in_list(book, position.snapshot, first_kept.unwrap_or(0));
             if let Some(end) = end.filter(|_| links.is_empty()) {
                 let position = Position { last: end.record.last, snapshot: end.snapshot };
@@ -83,10 +82,17 @@ impl<R: Rows> Engine<R> {
     }
 
     /// False if no more is there than before.
-    fn go_back_to_gap(&mut self, source: Source, gap: Option<u64>) -> bool {
+    fn go_back_to_gap(
+        &mut self,
+        source: Source,
+        gap: Option<u64>,
+        first_kept: Option<u64>,
+    ) -> bool {
         let progress = self.sources.edit(source);
-        let Some((position, turn)) = progress.whole.take_if(|_| gap < progress.gone_until_ms)
-        else {
+        // Many headers can have one time.
+        let has_more = gap < progress.gone_until_ms
+            || (first_kept < progress.first_kept && !mutant("wallet-compares-gaps-by-time"));
+        let Some((position, turn)) = progress.whole.take_if(|_| has_more) else {
             return progress.whole.is_none();
         };
         (progress.position, progress.turn, progress.is_read) = (position, turn, false);
@@ -100,7 +106,7 @@ impl<R: Rows> Engine<R> {
         true
     }
 
-    fn note_gap(&mut self, source: Source, until_ms: u64) {
+    fn note_gap(&mut self, source: Source, until_ms: u64, first_kept: Option<u64>) {
         if Some(source) == self.book() {
             self.forget_purses();
         }
@@ -108,7 +114,10 @@ impl<R: Rows> Engine<R> {
         let progress = self.sources.edit(source);
         // What was given up as unreadable has no other gap.
         let known = progress.gone_until_ms.filter(|_| progress.whole.is_some());
-        progress.whole.get_or_insert((progress.position, progress.turn));
+        if progress.whole.is_none() {
+            (progress.whole, progress.first_kept) =
+                (Some((progress.position, progress.turn)), first_kept);
+        }
         self.set_gone(source, known.max(Some(until_ms)));
     }
 

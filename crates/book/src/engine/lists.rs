@@ -73,6 +73,7 @@ impl<R: Rows> Engine<R> {
     fn link_list(&mut self, pocket: Pocket, waiting: Vec<IdHash>) -> bool {
         let has = u64::try_from(self.purse(pocket).worth()).unwrap_or(u64::MAX);
         let (mut keys, mut outputs, mut sum, mut valid_until) = (Vec::new(), Vec::new(), 0, None);
+        let mut batched = 0;
         for key in waiting {
             if self.is_batch_covered(key, pocket) != Some(true) {
                 self.enqueue(key);
@@ -84,11 +85,15 @@ impl<R: Rows> Engine<R> {
                 "no id is paid that may have ended",
             );
             let output = &task.order.as_ref().expect("only orders are listed").output;
-            if output.amount > has - sum || !self.has_key_of(pocket.address) {
+            let kept = self.lines.purses[&pocket].kept_from(task).saturating_sub(batched);
+            if kept + u128::from(output.amount) > u128::from(has - sum)
+                || !self.has_key_of(pocket.address)
+            {
                 self.enqueue(key);
             } else {
                 valid_until = valid_until.into_iter().chain(task.valid_until).min();
                 sum += output.amount;
+                batched += task.batch.map_or(0, |_| u128::from(output.amount));
                 keys.push(key);
                 outputs.push(output.clone());
             }

@@ -124,6 +124,10 @@ impl<R: Rows> Engine<R> {
                 None if self.may_lack_sweep(source) => {
                     page.gone_until_ms.is_some() && page.through >= known.memos.gone_through
                 }
+                Some(until_ms) if page.gone_until_ms == Some(until_ms) => {
+                    page.through >= known.memos.gone_through
+                        || mutant("wallet-compares-gaps-by-time")
+                }
                 until_ms => page.gone_until_ms >= until_ms,
             };
             if has_no_more {

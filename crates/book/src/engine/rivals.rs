@@ -22,10 +22,27 @@ type Moment = (bool, u64, Option<u64>);
 
 /// Stands for the snapshot in which a book's adoptions will be complete, if they never were.
 const NEVER: u64 = u64::MAX;
+/// Bounds the work that a thief could give each request.
+const MAX_WEIGHINGS: usize = 64;
 
 impl<R: Rows> Engine<R> {
     /// Endings are not always read in order. Payments that give way stay among the rivals.
+    ///
+    /// A thief's endings can each come before the next, in a circle. So it goes on until it meets an
+    /// outcome again, which is then also where it ends the next time.
     pub(super) fn first_ending(&self, mut record: Record) -> Record {
+        if mutant("wallet-lets-endings-take-turns") {
+            return self.give_way(record);
+        }
+        let mut met = Vec::new();
+        while !record.rivals.is_empty() && !met.contains(&record) && met.len() < MAX_WEIGHINGS {
+            met.push(record.clone());
+            record = self.give_way(record);
+        }
+        record
+    }
+
+    fn give_way(&self, mut record: Record) -> Record {
         if record.is_confirmed {
             return record;
         }
@@ -35,7 +52,7 @@ impl<R: Rows> Engine<R> {
             return Record { rivals: rest, ..record };
         };
         first.rivals.extend(rest);
-        let mut first = self.first_ending(Record { id: record.id.take(), ..first });
+        let mut first = self.give_way(Record { id: record.id.take(), ..first });
         if record.is_paid() && record.ending != first.ending {
             first.rivals.push(record);
         }
@@ -189,6 +206,15 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    /// A link from before the book's adoptions is a thief's, who may also have made those, and left
+    /// an account out. A wallet that does not even list the book would not notice.
+    pub(super) fn may_lack_earlier_ending(&self, record: &Record) -> bool {
+        matches!(self.preparation.bar, Some(Bar::UnlistedBook(_))) && {
+            let first = self.first_ending(record.clone());
+            self.source_of(&first).is_some_and(|it| self.completion_after(it, first.spot).is_some())
+        }
+    }
+
     /// Whether one wallet had both sources, and so would not have paid after that rival.
     fn shared_ids(&self, rival: &Record, link: &Record) -> bool {
         let (Some(earlier), Some(later @ Source::Book(book))) =
@@ -209,26 +235,31 @@ impl<R: Rows> Engine<R> {
         let is_too_early = self.completion_after(later, link.spot).is_some()
             && (!rival.is_stopped()
                 || (rival.is_older_than(link) && !mutant("wallet-lets-a-thief-undo-a-stop")));
-        let mut accounts = link.order.iter().map(|it| it.from.account()).chain([book.account]);
         let has_left_it = rival.is_older_than(link)
-            && accounts
-                .any(|account| self.had_adopted(earlier, Scope { account, ..book }, link.spot))
+            && self.was_in_book_of_payer(earlier, link, book)
             && !mutant("wallet-forgets-a-closed-books-stop");
         is_too_early
             || has_left_it
             || (!rival.is_stopped() && (had_book || is_former || !self.is_firms(later)))
     }
 
-    /// Whether `book` had the account's memos before that link, and so was the account's book once.
-    fn had_adopted(&self, book: Source, account: Scope, link: Spot) -> bool {
-        let (mut seen, mut unseen) = (BTreeSet::new(), vec![Source::Memos(account)]);
-        while let Some(next) = unseen.pop() {
-            let intakes = self.sources.get(next).into_iter().flat_map(Progress::all_intakes);
-            let earlier = intakes
-                .filter(|(by, it)| by.head == account.head && it.spot.snapshot < link.snapshot);
-            unseen.extend(earlier.map(|it| Source::Book(it.0)).filter(|it| seen.insert(*it)));
-        }
-        seen.contains(&book)
+    /// Whether a book had adopted both that source and the link's account, before the link. No wallet
+    /// goes on with that account in another book without those ids.
+    fn was_in_book_of_payer(&self, source: Source, link: &Record, book: Scope) -> bool {
+        let accounts = link.order.iter().map(|it| it.from.account()).chain([book.account]);
+        let memos = accounts.map(|account| Source::Memos(Scope { account, ..book }));
+        let [payers, its] = [memos.collect(), vec![source]].map(|mut unseen| {
+            let mut seen = BTreeSet::from_iter(unseen.clone());
+            while let Some(next) = unseen.pop() {
+                let intakes = self.sources.get(next).into_iter().flat_map(Progress::all_intakes);
+                let earlier = intakes.filter(|(by, it)| {
+                    by.head == book.head && it.spot.snapshot < link.spot.snapshot
+                });
+                unseen.extend(earlier.map(|it| Source::Book(it.0)).filter(|it| seen.insert(*it)));
+            }
+            seen
+        });
+        payers.intersection(&its).any(|it| matches!(it, Source::Book(_)) && self.is_firms(*it))
     }
 
     /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an

@@ -7,6 +7,7 @@ use headwater_format::{Address, Body, Link, Offered, Output};
 use headwater_mutants::{assert_rule, mutant};
 
 use super::lines::Line;
+use super::wholes::Begun;
 use super::{Engine, Recurring};
 use crate::flights::{Flight, Purpose};
 use crate::*;
@@ -127,11 +128,7 @@ impl<R: Rows> Engine<R> {
             let (open, purse) = (&self.open[&key], &self.lines.purses[&pocket]);
             let order = open.task.order.as_ref().expect("only orders queue");
             let (amount, is_withdrawal) = (order.cost(), order.output.to_main_ledger);
-            let kept = if open.task.is_funded || mutant("wallet-keeps-no-money") {
-                0
-            } else {
-                purse.promised
-            };
+            let kept = purse.kept_from(&open.task);
             let has = purse.worth().saturating_sub(kept + u128::from(sum));
             if !self.has_key_of(pocket.address) || order.first_height() > Some(height) {
                 self.amend(key, |open| open.line = Line::Aside);
@@ -146,9 +143,9 @@ impl<R: Rows> Engine<R> {
                     return self.want_listing(pocket, open.first_listing.max(purse.fresh + 1));
                 }
                 // Money that is about to be freed is worth waiting for.
-                let (worth, expiring) = (purse.worth(), purse.expiring);
+                let (worth, ending) = (purse.worth(), purse.ending);
                 let Some(in_vain) = self.kept_in_vain(pocket) else { return };
-                let soon = worth.saturating_sub(kept.saturating_sub(expiring + in_vain));
+                let soon = worth.saturating_sub(kept.saturating_sub(ending + in_vain));
                 match soon >= u128::from(amount) && !mutant("wallet-keeps-expired-money") {
                     true => self.set_aside(key, false),
                     false => self.fail(key, has),
@@ -207,6 +204,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn note_signed(&mut self, key: IdHash) {
+        self.wholes.note_progress(&self.open[&key].task, Begun::Signed);
         self.amend(key, |open| (open.line, open.was_signed) = (Line::Signed, true));
     }
 

@@ -104,7 +104,7 @@ impl<R: Rows> Engine<R> {
             && matches!(record.origin, Origin::Memo { rank: 0, .. } | Origin::Journal);
         let is_sure = (record.id.is_some()
             && (record.doubted_until_ms.is_none() || mutant("wallet-tells-doubted-endings-early")))
-            || self.knows_all()
+            || (self.knows_all() && !self.may_lack_earlier_ending(record))
             || (is_old_payment && self.has_caught_up())
             || mutant("wallet-tells-endings-early");
         is_sure && self.knows_account_of(record.order.as_ref())
@@ -284,9 +284,7 @@ impl<R: Rows> Engine<R> {
                     self.end(key, record)?;
                 }
             } else if let Some(doubt) = doubt {
-                self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
-                self.note_date(&task)?;
-                self.decide(key, Err(doubt));
+                self.give_up(&task, doubt)?;
             } else if let Some(refusal) =
                 self.refuse_to_fail(&task, false).filter(|_| self.has_ended())
             {
@@ -304,6 +302,30 @@ impl<R: Rows> Engine<R> {
             }
         }
         Ok(())
+    }
+
+    fn give_up(&mut self, task: &Task, doubt: Refusal) -> io::Result<()> {
+        self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
+        self.decide(task.key, Err(doubt));
+        self.note_date(task)
+    }
+
+    /// The partner says that this pending id has ended. If history that is gone may hide that link,
+    /// a standby would wait for it for ever.
+    pub fn note_ended_at_partner(&mut self, key: IdHash) -> io::Result<()> {
+        if let Some(task) = self.open_task(key).filter(|_| self.stands_by && self.knows_all())
+            && let Some(doubt) = self.doubt(task.created_at_ms)
+        {
+            self.give_up(&task, doubt)?;
+        }
+        Ok(())
+    }
+
+    /// For an id that no caller has sent, and whose work the wallet that pays does by itself.
+    pub fn leave_to_partner(&mut self, key: IdHash) {
+        if self.stands_by && self.open.contains_key(&key) {
+            self.decide(key, Err(Refusal::StandingBy));
+        }
     }
 
     pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {

@@ -2,6 +2,7 @@
 //!
 //! Another spender, such as a partner that has paid meanwhile, can take its money. So what is left
 //! of a batch is paid only while all of that is covered, and all of it fails if one order does.
+//! Money that is short goes to begun batches, then to the others by age, and last to other orders.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +11,17 @@ use headwater_mutants::mutant;
 use super::Engine;
 use crate::*;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Begun {
+    Saved,
+    Signed,
+    No,
+}
+
 #[derive(Default)]
 pub struct Wholes {
+    /// With its first order's arrival. The lowest gets money first.
+    ranks: BTreeMap<BatchId, (Begun, u64)>,
     /// What each batch has yet to take from each pocket.
     needs: BTreeMap<BatchId, BTreeMap<Pocket, u128>>,
     /// Whether it is covered, as found since transfers were last dropped, or a purse got poorer.
@@ -27,7 +37,14 @@ pub struct Wholes {
 }
 
 impl Wholes {
-    pub fn count(&mut self, batch: BatchId, pocket: Pocket, amount: u128, is_in: bool) {
+    pub fn count(
+        &mut self,
+        (batch, arrival): (BatchId, u64),
+        pocket: Pocket,
+        amount: u128,
+        is_in: bool,
+    ) {
+        self.raise(batch, Begun::No, arrival);
         let needs = self.needs.entry(batch).or_default();
         let need = needs.entry(pocket).or_default();
         *need = if is_in { *need + amount } else { *need - amount };
@@ -41,6 +58,40 @@ impl Wholes {
         }
     }
 
+    fn raise(&mut self, batch: BatchId, begun: Begun, arrival: u64) {
+        let rank = self.ranks.entry(batch).or_insert((begun, arrival));
+        *rank = (rank.0.min(begun), rank.1.min(arrival));
+    }
+
+    pub fn note_progress(&mut self, task: &Task, begun: Begun) {
+        if let Some(batch) = task.batch.filter(|_| !mutant("wallet-prefers-no-begun-batch")) {
+            self.raise(batch, begun, u64::MAX);
+        }
+    }
+
+    /// The batches with no finding whose fate bears on this one's, and then itself, by rank.
+    fn in_line_for_money(
+        &self,
+        batch: BatchId,
+        is_short: impl Fn(&Pocket) -> bool,
+    ) -> Vec<BatchId> {
+        let short_pockets = |batch| self.needs[&batch].keys().copied().filter(&is_short);
+        let (mut line, mut pockets) = (vec![batch], BTreeSet::from_iter(short_pockets(batch)));
+        if pockets.is_empty() {
+            return line;
+        }
+        let open = self.needs.keys().filter(|it| !self.findings.contains_key(it));
+        let ranked = BTreeSet::from_iter(open.map(|it| (self.ranks[it], *it)));
+        for &(_, earlier) in ranked.range(..(self.ranks[&batch], batch)).rev() {
+            if short_pockets(earlier).any(|it| pockets.contains(&it)) {
+                pockets.extend(short_pockets(earlier));
+                line.push(earlier);
+            }
+        }
+        line.reverse();
+        line
+    }
+
     pub fn are_pending(&self) -> bool {
         !self.needs.is_empty()
     }
@@ -50,6 +101,9 @@ impl Wholes {
     }
 
     pub fn note_ending(&mut self, task: &Task, record: &Record) {
+        if record.is_paid() {
+            self.note_progress(task, Begun::Saved);
+        }
         self.failed
             .extend(task.batch.filter(|_| record.ending == Ending::Unpaid(Unpaid::TooLittle)));
     }
@@ -77,11 +131,29 @@ impl<R: Rows> Engine<R> {
     fn is_covered(&mut self, batch: BatchId, asker: Pocket) -> Option<bool> {
         if let Some(finding) = self.wholes.findings.get(&batch) {
             return Some(*finding);
-        } else if self.wholes.unknown.contains(&batch) {
-            self.wholes.waiting.insert(asker);
-            return None;
+        } else if !self.wholes.needs.contains_key(&batch) {
+            return Some(true);
+        } else if !self.wholes.unknown.contains(&batch) {
+            let purses = &self.lines.purses;
+            let line =
+                self.wholes.in_line_for_money(batch, |it| purses[it].worth() < purses[it].batched);
+            for next in line {
+                let Some(finding) = self.find_cover(next) else { break };
+                self.wholes.findings.insert(next, finding);
+                self.wholes.first_listings.remove(&next);
+            }
         }
-        let Some(needs) = self.wholes.needs.get(&batch).cloned() else { return Some(true) };
+        let finding = self.wholes.findings.get(&batch).copied();
+        if finding.is_none() {
+            self.wholes.unknown.insert(batch);
+            self.wholes.waiting.insert(asker);
+        }
+        finding
+    }
+
+    /// By what the batches that were found covered leave.
+    fn find_cover(&mut self, batch: BatchId) -> Option<bool> {
+        let needs = self.wholes.needs[&batch].clone();
         let next = self.next_listing();
         let first = *self.wholes.first_listings.entry(batch).or_insert(next);
         let mut finding = Some(true);
@@ -91,6 +163,7 @@ impl<R: Rows> Engine<R> {
                 (purse.worth(), purse.is_listed, purse.decided, purse.fresh);
             let sum = match purse.promised {
                 promised if worth >= promised => promised,
+                _ if worth >= purse.batched => purse.batched,
                 _ => need + self.kept_for_covered(pocket),
             };
             if is_listed && worth >= sum {
@@ -107,16 +180,6 @@ impl<R: Rows> Engine<R> {
                 self.want_listing(pocket, if is_listed { first.max(fresh + 1) } else { 0 });
             }
         }
-        match finding {
-            Some(finding) => {
-                self.wholes.findings.insert(batch, finding);
-                self.wholes.first_listings.remove(&batch);
-            }
-            None => {
-                self.wholes.unknown.insert(batch);
-                self.wholes.waiting.insert(asker);
-            }
-        }
         finding
     }
 
@@ -129,6 +192,10 @@ impl<R: Rows> Engine<R> {
     pub(super) fn review_wholes(&mut self) {
         std::mem::take(&mut self.wholes.waiting).into_iter().for_each(|it| self.give_turn(it));
         self.wholes.unknown.clear();
+        let Wholes { ranks, needs, .. } = &mut self.wholes;
+        if ranks.len() > 2 * needs.len() && self.flights.is_empty() {
+            ranks.retain(|batch, _| needs.contains_key(batch));
+        }
         let failed = std::mem::take(&mut self.wholes.failed);
         if failed.is_empty() || mutant("wallet-fails-part-of-a-batch") {
             return;

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_book::{IdHash, Order, Rest, SeriesId, Task, Unpaid};
-use headwater_client::api::ApiError;
+use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::Hash;
 use reqwest::{Method, RequestBuilder};
-use serde::de::IgnoredAny;
+use serde::Deserialize;
 use serde_json::json;
+use tokio::time::Instant;
 
-use super::STATUS_TIMEOUT;
+use super::{PATIENCE, STATUS_TIMEOUT};
+use crate::core::Wallet;
 use crate::state::ServiceState;
 use crate::{RemoteWallet, Time, callers};
 
@@ -20,15 +22,38 @@ use crate::{RemoteWallet, Time, callers};
 const REQUESTS_AT_ONCE: usize = 1000;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_BATCH: usize = 10_000;
+const LONGEST_REFUSAL: Duration = Duration::from_secs(10);
+
+/// A report, or a batch of them.
+#[derive(Deserialize)]
+struct Reported {
+    id: Option<String>,
+    status: Option<String>,
+    #[serde(default)]
+    payments: Vec<Reported>,
+}
+
+impl Reported {
+    fn ended(&self) -> impl Iterator<Item = IdHash> {
+        let all = self.payments.iter().chain([self]);
+        let ended = all.filter(|it| it.status.as_ref().is_some_and(|status| status != "pending"));
+        ended.filter_map(|it| it.id.as_deref().map(IdHash::of))
+    }
+}
 
 /// With one run of the partner.
 #[derive(Default)]
 pub struct HandOver {
     instance: String,
+    /// This wallet's. A new gap may hide the end of what the partner has taken.
+    gone_until_ms: Option<u64>,
     /// What it has taken, each with the verdict that it had then.
     taken: HashMap<IdHash, Option<Unpaid>>,
     /// These are tried again once all others have been.
     refused: HashSet<IdHash>,
+    /// Since when it has found fault with each of these, and when it said that those had ended.
+    unwelcome: HashMap<IdHash, Instant>,
+    ended: HashMap<IdHash, Instant>,
 }
 
 impl HandOver {
@@ -37,20 +62,21 @@ impl HandOver {
         service: &ServiceState,
         partner: &RemoteWallet,
         instance: String,
+        gone_until_ms: Option<u64>,
     ) -> Result<()> {
-        if self.instance != instance {
-            *self = Self { instance, ..Self::default() };
+        if self.instance != instance || self.gone_until_ms != gone_until_ms {
+            *self = Self { instance, gone_until_ms, ..Self::default() };
         }
-        let pending = service.core.inspect(|wallet| wallet.open_tasks(usize::MAX)).await;
-        let (parcels, mut outcome) = (self.parcels(pending.context("stopping")?), Ok(()));
+        let pending = self.pending(service).await?;
+        let (parcels, mut outcome) = (self.parcels(pending), Ok(()));
         let requests =
             parcels.into_iter().filter_map(|it| Some((request(service, partner, &it)?, it)));
         for (request, tasks) in requests.take(REQUESTS_AT_ONCE) {
             let request = request.query(&[("wait_ms", 0)]);
-            match partner.send::<IgnoredAny>(request).await {
-                Ok(_) => self.taken.extend(tasks.iter().map(|it| (it.key, it.verdict))),
-                Err(error) if error.is::<ApiError>() => {
-                    self.refused.extend(tasks.iter().map(|it| it.key));
+            match partner.send(request).await {
+                Ok(reported) => self.note_taken(&tasks, &reported),
+                Err(error) if let Some(&ApiError { code, .. }) = error.downcast_ref() => {
+                    self.note_refused(&tasks, code);
                     outcome = outcome.and(Err(error.context(tasks[0].id.clone())));
                 }
                 Err(error) => return Err(error.context(tasks[0].id.clone())),
@@ -59,12 +85,52 @@ impl HandOver {
         outcome
     }
 
+    /// Whether some order can end only if this wallet pays, as when the partner lacks history.
+    pub fn is_in_vain(&self) -> bool {
+        self.unwelcome.values().any(|since| since.elapsed() >= LONGEST_REFUSAL)
+    }
+
+    /// It first lets go of those whose end the book will never show.
+    async fn pending(&self, service: &ServiceState) -> Result<Vec<Task>> {
+        // By then, this wallet has read a link that had only just been saved.
+        let ended = self.ended.iter().filter(|(_, since)| since.elapsed() >= PATIENCE);
+        let ended = Vec::from_iter(ended.map(|(key, _)| *key));
+        let look = move |wallet: &mut Wallet| {
+            ended.into_iter().try_for_each(|key| wallet.note_ended_at_partner(key))?;
+            let mut pending = wallet.open_tasks(usize::MAX);
+            let chores = pending.extract_if(.., |it| it.id.starts_with(crate::lapses::ID_PREFIX));
+            chores.for_each(|chore| wallet.leave_to_partner(chore.key));
+            Ok(pending)
+        };
+        service.core.inspect(look).await.context("stopping")?
+    }
+
+    fn note_taken(&mut self, tasks: &[Task], reported: &Reported) {
+        for task in tasks {
+            self.taken.insert(task.key, task.verdict);
+            self.unwelcome.remove(&task.key);
+        }
+        self.ended.extend(reported.ended().map(|key| (key, Instant::now())));
+    }
+
+    fn note_refused(&mut self, tasks: &[Task], code: ErrorCode) {
+        for task in tasks {
+            self.refused.insert(task.key);
+            // After a conflict, the other order ends the id.
+            match code.http_status() < 500 && code != ErrorCode::Conflict {
+                true => _ = self.unwelcome.entry(task.key).or_insert_with(Instant::now),
+                false => _ = self.unwelcome.remove(&task.key),
+            }
+        }
+    }
+
     /// What goes in each request. Batches go first, so that no other order takes their money.
     fn parcels(&mut self, mut pending: Vec<Task>) -> Vec<Vec<Task>> {
         let keys: HashSet<_> = pending.iter().map(|it| it.key).collect();
         self.taken.retain(|key, _| keys.contains(key));
-        let is_callers =
-            |id: &str| SeriesId::read(id).is_none() && !id.starts_with(crate::lapses::ID_PREFIX);
+        self.unwelcome.retain(|key, _| keys.contains(key));
+        self.ended.retain(|key, _| keys.contains(key));
+        let is_callers = |id: &str| SeriesId::read(id).is_none();
         pending.retain(|it| is_callers(&it.id) && self.taken.get(&it.key) != Some(&it.verdict));
         if pending.iter().all(|it| self.refused.contains(&it.key)) {
             self.refused.clear();

@@ -25,3 +25,35 @@ fn a_later_gap_leaves_earlier_endings_alone_and_stops_the_list() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn history_that_turns_up_is_read_although_its_headers_all_have_one_time() {
+    for is_upgraded in [true, false] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, is_upgraded)?;
+            // A header from a clock that is far ahead gives its time to all that follow.
+            world.skew_ms = 3_600_000;
+            (0..2).try_for_each(|_| world.run_round(&[]).map(drop))?;
+            world.skew_ms = 0;
+            let mut before = world.head.saved();
+            if is_upgraded {
+                world.serve(0)?;
+                before = world.head.saved();
+                world.invoice("rent", 5);
+                assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+            } else {
+                world.pay_as_before("rent", MAIN)?;
+                world.upgrade()?;
+            }
+            world.lose_history();
+            world.serve(1)?;
+            assert!(is_too_old(&world.pay(1, "rent", MAIN)?));
+            world.head.gone_through = before;
+            world.serve(1)?;
+            let reply = world.pay(1, "rent", MAIN)?;
+            require!(W3, !is_too_old(&reply), "it lacks history that is there");
+            Ok(reply)
+        };
+        assert_needs("wallet-compares-gaps-by-time", Promise::W3, story, is_saved);
+    }
+}

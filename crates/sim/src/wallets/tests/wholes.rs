@@ -96,17 +96,17 @@ fn a_batch_with_mixed_dates_does_not_half_fail_before_the_partner_gets_it_with_n
 }
 
 #[test]
-fn a_rest_takes_no_money_that_is_kept_for_another_batch() {
+fn a_rest_takes_no_money_that_is_kept_for_another_order() {
     let story = |seed| {
-        let mut world = World::scripted(seed, true)?;
-        world.serve(0)?;
-        world.invoice(WAGES[0], 900);
-        world.invoices.all.get_mut(WAGES[0]).unwrap().created_at_ms = Some(world.wall_ms() + 4000);
-        world.request_whole(0, vec![world.order_for(0, WAGES[0], MAIN)])?;
+        let mut world = crowded(seed)?;
+        make_withdrawal(&mut world, WAGES[0], 900, true);
+        let _ = world.send(0, WAGES[0], MAIN)?;
         world.wait(1)?;
         world.invoice("bonus", 800);
         world.hand_over(0, vec![world.order_for(0, "bonus", MAIN)], Some(Rest::Open))?;
         world.wait(10)?;
+        world.pays_out = true;
+        world.wait(30)?;
         require!(W2, is_saved(&world.look(0, WAGES[0])?), "its money was not kept");
         world.look(0, "bonus")
     };
@@ -212,4 +212,70 @@ fn a_batch_with_a_saved_id_takes_no_money_that_is_kept_for_another() -> Verdict 
     assert!(is_saved(&world.look(0, WAGES[0])?));
     assert!(has_ended(Unpaid::TooLittle)(&world.look(0, "bonus")?));
     Ok(())
+}
+
+fn make_withdrawal(world: &mut World, id: &str, amount: u64, is_bulk: bool) {
+    world.invoice(id, amount);
+    let invoice = world.invoices.all.get_mut(id).unwrap();
+    (invoice.orders[MAIN].output.to_main_ledger, invoice.is_bulk) = (true, is_bulk);
+}
+
+/// Wallet 0 fills the head's places for withdrawals.
+fn crowded(seed: u64) -> Verdict<World> {
+    let mut world = World::scripted(seed, true)?;
+    world.pays_out = false;
+    (0..2).try_for_each(|wallet| world.serve(wallet))?;
+    for id in (0..headwater_format::limits::MAX_UNPAID).map(|it| format!("out-{it}")) {
+        make_withdrawal(&mut world, &id, 1, false);
+        let _ = world.send(0, &id, MAIN)?;
+    }
+    world.wait(2).map(|()| world)
+}
+
+/// The other wallet pays the rent, and then there is room. All the wages must be paid.
+fn last_wage_after_rent(world: &mut World) -> Verdict<Reply> {
+    world.wait(2)?;
+    world.invoice("rent", 200);
+    assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+    world.wait(10)?;
+    world.pays_out = true;
+    world.wait(30)?;
+    let [first, last] = WAGES.map(|id| world.invoices.all[id].paid.is_some());
+    require!(W2, first == last, "it is half paid");
+    world.look(0, WAGES[1])
+}
+
+#[test]
+fn a_waiting_withdrawal_leaves_a_batch_its_money() {
+    for is_bulk in [false, true] {
+        let story = |seed| {
+            let mut world = crowded(seed)?;
+            for id in ["plain", WAGES[0], WAGES[1]] {
+                make_withdrawal(&mut world, id, 300, is_bulk);
+            }
+            let _ = world.send(0, "plain", MAIN)?;
+            world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+            last_wage_after_rent(&mut world)
+        };
+        assert_needs("wallet-promises-money-twice", Promise::W2, story, is_saved);
+    }
+}
+
+#[test]
+fn a_begun_batch_keeps_its_money_from_an_older_one() {
+    let story = |seed| {
+        let mut world = crowded(seed)?;
+        world.invoice("bonus", 300);
+        world.invoices.all.get_mut("bonus").unwrap().created_at_ms = Some(world.wall_ms() + 12_000);
+        world.request_whole(0, vec![world.order_for(0, "bonus", MAIN)])?;
+        world.wait(1)?;
+        world.invoice(WAGES[0], 300);
+        make_withdrawal(&mut world, WAGES[1], 300, false);
+        world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+        let reply = last_wage_after_rent(&mut world)?;
+        let b = world.look(0, "bonus")?;
+        assert!(has_ended(Unpaid::TooLittle)(&b), "{b:?}");
+        Ok(reply)
+    };
+    assert_needs("wallet-prefers-no-begun-batch", Promise::W2, story, is_saved);
 }
