@@ -317,6 +317,7 @@ paths:
       x-scope: pay
       parameters:
         - $ref: "#/components/parameters/sub"
+        - $ref: "#/components/parameters/asOf"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } }
@@ -330,6 +331,7 @@ paths:
       summary: Take a sub-account's token away
       x-scope: pay
       parameters:
+        - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/sub"
         - $ref: "#/components/parameters/account"
       responses:
@@ -420,6 +422,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    asOf:
+      name: headwater-as-of
+      in: header
+      description: The status's `book_snapshot`. The change gets `not_ready` if the token has changed since.
+      schema: { $ref: "#/components/schemas/Count" }
     asset:
       name: asset
       in: query
@@ -748,6 +755,7 @@ components:
         journal_id: { type: string, description: "For the partner, whose journal notes it so that a move asks for both journals." }
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
+        book_snapshot: { $ref: "#/components/schemas/Count", description: How far the wallet has read its book. }
         webhook_errors: { type: object, additionalProperties: { type: string }, description: "By account: why its posts do not go on." }
         webhook_places: { type: object, additionalProperties: { type: string }, description: "For the partner: how far each kind of item has been posted." }
         ledger_height: { type: [integer, "null"], description: "The main ledger's final height, for `valid_until`. Null while neither the ledger nor the firm's own member gives it." }

@@ -40,6 +40,8 @@ pub use upgrading::*;
 
 /// A submission with this header is for that head only.
 pub const HEAD_HEADER: &str = "headwater-head";
+/// A change of a customer's token with this header replaces none from after that snapshot.
+pub const AS_OF_HEADER: &str = "headwater-as-of";
 /// The longest that a request may ask to wait.
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The most items that a request may ask for.

@@ -192,9 +192,12 @@ impl Progress {
     pub fn note_intake(&mut self, by: Scope, new: Intake) {
         let known = self.intakes.get(&by).filter(|it| self.is_all_in(it));
         let other = match known {
-            Some(known) if known.spot <= new.spot => None,
-            // History has turned up, with an adoption from when it was shorter.
-            Some(_) if !self.is_all_in(&new) => Some(new),
+            Some(known) if *known == new => None,
+            // History that is gone may have more of it, or the adoption may be from when it was shorter.
+            Some(known) if known.spot <= new.spot || !self.is_all_in(&new) => {
+                let may_count = self.whole.is_some() || new.spot < known.spot;
+                may_count.then_some(new)
+            }
             _ => self.intakes.insert(by, new).filter(|it| *it != new),
         };
         let all = &mut self.earlier_intakes;

@@ -75,8 +75,16 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         717_131, 745_077, 2_074_397, 2_131_543, 3_053_812, 5_062_487, 10_001_173, 10_004_909,
         10_009_524, 10_011_060, 10_012_276, 10_020_332, 10_044_312, 10_053_317, 10_004_749,
         10_014_449, 10_019_116, 20_025_421, 34_135_824, 50_011_032, 50_018_660, 50_037_728,
-        51_005_692,
+        51_005_692, 51_033_551, 51_048_761,
     ] {
+        simulate_wallets(seed).verdict.unwrap();
+    }
+}
+
+/// In each, history turns up with an adoption, or with an ending that one has taken in.
+#[test]
+fn an_adoption_counts_although_it_was_read_out_of_order() {
+    for seed in [51_038_780, 51_045_968] {
         simulate_wallets(seed).verdict.unwrap();
     }
 }

@@ -205,8 +205,12 @@ impl SubAccounts {
         self.join(vec![Change { account, subs }])
     }
 
-    pub fn drop_token(&self, address: Address) -> Result<()> {
-        self.set(address, SubAccount { is_dropped: true, ..self.get(address).unwrap_or_default() })
+    /// It leaves one that was made after the snapshot `as_of`.
+    pub fn drop_token(&self, address: Address, as_of: Option<u64>) -> Result<()> {
+        match self.get(address).unwrap_or_default() {
+            known if as_of.is_some_and(|snapshot| known.snapshot > snapshot) => Ok(()),
+            known => self.set(address, SubAccount { is_dropped: true, ..known }),
+        }
     }
 
     /// For an address that is a former one. No later change of a customer's token would reach these.

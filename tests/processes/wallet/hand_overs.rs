@@ -91,15 +91,21 @@ async fn a_standby_takes_over_from_a_partner_whose_member_is_not_saving() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_whole_batch_passes_to_the_partner_as_one_and_fails_as_one() {
+    for is_own in [true, false] {
+        hand_over_an_uncovered_batch(is_own).await;
+    }
+}
+
+async fn hand_over_an_uncovered_batch(is_own: bool) {
     let (firm, (url, target)) = (Firm::prepare(1000).await, fixed_url().await);
     let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, &url));
     config["members"].as_array_mut().unwrap().pop();
     config["members"][0]["url"] = json!(node.url);
-    // At another firm's member, it would take the batch only once a merge is saved.
-    config["members"][0]["own"] = json!(true);
+    config["members"][0]["own"] = json!(is_own);
     let first = firm.serve("first", &config, init).await;
     first.status_when(|it| it["role"] == "paying").await;
-    node.tell(Lie::DropsTransfers);
+    // At another firm's member, it takes the batch only once a merge is saved.
+    node.tell(if is_own { Lie::DropsTransfers } else { Lie::DropsPayments });
     let batch =
         json!({ "whole": true, "payments": [first.order("bonus", 500), first.order("wage", 500)] });
     first
@@ -112,4 +118,38 @@ async fn a_whole_batch_passes_to_the_partner_as_one_and_fails_as_one() {
     first.crash().await;
     assert_eq!(ending(&second).await["code"], "insufficient_funds");
     assert_eq!(second.pay("bonus", 500).await["code"], "insufficient_funds");
+}
+
+/// The firm's file, with one member whose history is gone up to now.
+async fn with_no_history(firm: &Firm) -> (Liar, Value) {
+    let (forgetful, mut config) = (Liar::start(&firm.net).await, firm.config.clone());
+    forgetful.tell(Lie::Pruned(firm.net.send(0, 0, 1).await));
+    config["members"].as_array_mut().unwrap().pop();
+    config["members"][0]["url"] = json!(forgetful.url);
+    (forgetful, config)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_for_an_order_that_is_older_than_its_partners_history() {
+    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let first = stopped_with_an_order(&firm, &url).await;
+    let (_member, config) = with_no_history(&firm).await;
+    let second = firm.serve("second", &config, init).await;
+    second.status_when(|it| it["role"] == "paying" && it["history_gone_until"].is_string()).await;
+    target.send_replace(second.url.lock().unwrap().clone());
+    first.crash().await;
+    assert_eq!(ending(&first).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_gives_up_an_order_that_its_partner_has_paid_in_history_that_is_gone() {
+    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let first = stopped_with_an_order(&firm, &url).await;
+    let second = firm.serve("second", &firm.config, init).await;
+    assert_eq!(second.pay("wage", 5).await["status"], "saved");
+    target.send_replace(second.url.lock().unwrap().clone());
+    let (_member, config) = with_no_history(&firm).await;
+    first.restart_with(&beside(&config, &url)).await;
+    wait_for_log(&first.process, "given up").await;
+    first.status_when(|it| it["pending"] == 0).await;
 }

@@ -34,7 +34,6 @@ async fn gateway(wallet: String) -> (String, mpsc::UnboundedReceiver<RequestBuil
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a late change ends a later token")]
 async fn a_change_of_token_that_timed_out_ends_no_later_token() {
     let firm = Firm::start(FUNDS).await;
     let subs = json!({ "subs": [7] });
@@ -51,11 +50,7 @@ async fn a_change_of_token_that_timed_out_ends_no_later_token() {
     let read = http(&url).get(format!("{url}/v1/balances")).bearer_auth(&issued.token);
     assert_eq!(verdict(&read).await, StatusCode::OK);
     verdict(&late).await;
-    assert_eq!(
-        verdict(&read).await,
-        StatusCode::OK,
-        "known issue: a late change ends a later token"
-    );
+    assert_eq!(verdict(&read).await, StatusCode::OK, "a late change has ended a later token");
 }
 
 /// Asks again while the wallet is not ready.

@@ -204,7 +204,7 @@ impl<R: Rows> Cache<R> {
     }
 
     /// The last written id of the same series that has ended in this head.
-    pub(crate) fn newest_in_series(&self, id: SeriesId) -> io::Result<Option<IdHash>> {
+    pub(crate) fn newest_in_series(&self, id: SeriesId) -> io::Result<Option<Place>> {
         let (prefix, mut newest, mut outcome) = (encode(&(RECORD, id.key_prefix())), None, Ok(()));
         self.rows.scan(&prefix, |row, value| {
             let is_in_it = row.starts_with(&prefix);
@@ -215,7 +215,7 @@ impl<R: Rows> Cache<R> {
             }
             is_in_it && outcome.is_ok()
         })?;
-        outcome.map(|()| newest.map(|it| it.key))
+        outcome.map(|()| newest)
     }
 
     pub(crate) fn created_at_ms(&self, key: IdHash) -> io::Result<Option<u64>> {

@@ -239,7 +239,8 @@ impl<R: Rows> Engine<R> {
         }
         let owed = u128::from(order.cost()) * u128::from(open.is_owed());
         let promised = owed * u128::from(task.is_funded && task.verdict.is_none());
-        let ending = promised * u128::from(*seems_expired || *line == Line::SignedUnpaid);
+        let is_failing = *line == Line::SignedUnpaid && !mutant("wallet-keeps-a-failures-money");
+        let ending = promised * u128::from(*seems_expired || is_failing);
         let batched = promised * u128::from(task.batch.is_some());
         purse.pending = if is_in { purse.pending + 1 } else { purse.pending - 1 };
         let sums = [&mut purse.owed, &mut purse.promised, &mut purse.ending, &mut purse.batched];

@@ -96,6 +96,12 @@ impl<R: Rows> Engine<R> {
         self.book().and_then(|it| self.sources.get(it)).map_or(0, |it| it.through)
     }
 
+    /// A saved snapshot, after which the wallet knows of no link.
+    pub fn book_snapshot(&self) -> u64 {
+        let progress = self.book().and_then(|it| self.sources.get(it));
+        progress.map_or(0, |it| it.through.max(it.position.snapshot))
+    }
+
     pub(super) fn is_reader_idle(&self) -> bool {
         self.reader.stack.is_empty()
     }

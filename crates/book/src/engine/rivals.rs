@@ -209,10 +209,13 @@ impl<R: Rows> Engine<R> {
     /// A link from before the book's adoptions is a thief's, who may also have made those, and left
     /// an account out. A wallet that does not even list the book would not notice.
     pub(super) fn may_lack_earlier_ending(&self, record: &Record) -> bool {
-        matches!(self.preparation.bar, Some(Bar::UnlistedBook(_))) && {
-            let first = self.first_ending(record.clone());
-            self.source_of(&first).is_some_and(|it| self.completion_after(it, first.spot).is_some())
-        }
+        matches!(self.preparation.bar, Some(Bar::UnlistedBook(_)))
+            && !mutant("wallet-tells-early-links-of-any-book")
+            && {
+                let first = self.first_ending(record.clone());
+                self.source_of(&first)
+                    .is_some_and(|it| self.completion_after(it, first.spot).is_some())
+            }
     }
 
     /// Whether one wallet had both sources, and so would not have paid after that rival.

@@ -18,6 +18,8 @@ pub struct Tokens {
     /// Orders whose token may have been replaced since they were last checked.
     unchecked: BTreeSet<IdHash>,
     abandoned: BTreeSet<IdHash>,
+    /// Changes that are to replace none from after that snapshot.
+    limits: BTreeMap<IdHash, (SeriesId, u64)>,
     wants_probe: bool,
 }
 
@@ -61,7 +63,7 @@ impl<R: Rows> Engine<R> {
             _ if self.is_settled() => Err(Refusal::Settled),
             _ if !self.knows_all() => Err(self.refusal_to_wait()),
             Some(until_ms) => Err(Refusal::HistoryGone { until_ms }),
-            None => Ok(self.cache.newest_in_series(id)? == Some(id.key())),
+            None => Ok(self.cache.newest_in_series(id)?.map(|it| it.key) == Some(id.key())),
         })
     }
 
@@ -82,6 +84,30 @@ impl<R: Rows> Engine<R> {
     /// Its caller has gone, and may since have asked another wallet for a token that this would replace.
     pub fn abandon(&mut self, change: SeriesId) {
         self.tokens.abandoned.insert(change.key());
+        self.tokens.limits.remove(&change.key());
+    }
+
+    /// Call it before the request. That gets [`Refusal::Busy`] if another change has come since that
+    /// snapshot, as it may then have been held up on its way until its caller had made the other.
+    pub fn limit_change(&mut self, change: SeriesId, snapshot: u64) {
+        self.tokens.limits.insert(change.key(), (change, snapshot));
+    }
+
+    fn refuse_overtaken_changes(&mut self) -> io::Result<()> {
+        for (key, (change, snapshot)) in self.tokens.limits.clone() {
+            let Some(open) = self.open.get(&key).filter(|it| !it.line.is_signed()) else {
+                continue;
+            };
+            let mut pending = within(&self.tokens.changes, change.key_prefix());
+            let is_behind = pending.any(|other| self.open[&other].arrival < open.arrival);
+            drop(pending);
+            if is_behind
+                || self.cache.newest_in_series(change)?.is_some_and(|it| it.snapshot > snapshot)
+            {
+                self.decide(key, Err(Refusal::Busy));
+            }
+        }
+        Ok(())
     }
 
     /// It comes before anything is signed.
@@ -97,10 +123,11 @@ impl<R: Rows> Engine<R> {
         if !self.knows_all() || self.is_settled() {
             return Ok(());
         }
-        if !self.tokens.unchecked.is_empty() {
+        if !self.tokens.unchecked.is_empty() || !self.tokens.limits.is_empty() {
             // The search for a series' newest id sees only what has been written.
             self.write(false)?;
         }
+        self.refuse_overtaken_changes()?;
         let mut verdicts = BTreeMap::new();
         for key in std::mem::take(&mut self.tokens.unchecked) {
             let Some(token) = self.open.get(&key).and_then(|open| open.task.token) else {
@@ -135,6 +162,7 @@ impl<R: Rows> Engine<R> {
         let is_read = self.cache.record(token.key())?.is_some();
         Ok(within(&self.tokens.changes, token.key_prefix()).any(|key| key != token.key())
             || self.doubt_about_token(token).is_some()
-            || (is_read && self.cache.newest_in_series(token)? != Some(token.key())))
+            || (is_read
+                && self.cache.newest_in_series(token)?.map(|it| it.key) != Some(token.key())))
     }
 }

@@ -69,10 +69,15 @@ impl WalletService {
     }
 
     async fn change_token<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        // A question finds a wallet that answers.
-        if self.0.nodes.has_choice().await {
-            self.ledger_height().await?;
+        #[derive(serde::Deserialize)]
+        struct Status {
+            book_snapshot: Option<u64>,
         }
+        // This finds a wallet that answers. Its snapshot keeps a late copy from ending a later token.
+        let request = match self.call::<Status>(self.0.get("/v1/status")).await?.book_snapshot {
+            Some(snapshot) => request.header(crate::api::AS_OF_HEADER, snapshot),
+            None => request,
+        };
         self.0.nodes.fetch_one_at_a_time(request, from_json).await
     }
 }

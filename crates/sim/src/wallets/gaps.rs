@@ -68,6 +68,13 @@ impl World {
             || self.lacks(wallet, time_ms)
     }
 
+    /// Whether it was denied an address's transfers up to that time. A gap in links hides no sweep.
+    pub fn lacks_memos(&self, wallet: usize, time_ms: u64) -> bool {
+        let Gaps { memos_ms, ref unread, .. } = self.wallets[wallet].disk.0.borrow().gaps;
+        let has_unread = unread.iter().any(|it| matches!(it, Source::Memos(_)));
+        Some(time_ms) <= memos_ms || (has_unread && self.lacks(wallet, Some(time_ms)))
+    }
+
     pub fn lacks(&self, wallet: usize, time_ms: Option<u64>) -> bool {
         let Gaps { links_ms, memos_ms, ref unread } = self.wallets[wallet].disk.0.borrow().gaps;
         let adopted = unread.iter().filter_map(|it| self.shown_adopted_ms(wallet, *it));

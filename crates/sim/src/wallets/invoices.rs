@@ -347,8 +347,16 @@ impl World {
                     .or(invoice.planted.filter(|it| it.1).map(|it| it.0))
                     .or(invoice.ended_ms);
                 let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
+                // Only the caller's own order shows that its payee has the money.
+                let has_order = request.action.order().is_some()
+                    || self.wallets[wallet].is_command
+                    || disk.borrow().taken.contains(id)
+                    || disk.borrow().inherited.contains(id);
+                let is_as_ordered =
+                    report.order.as_ref().is_some_and(|it| it.output == invoice.orders[0].output);
                 let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
-                    && (is_hidden || disk.borrow().has_believed_copy.contains(id));
+                    && is_as_ordered
+                    && ((is_hidden && has_order) || disk.borrow().has_believed_copy.contains(id));
                 disk.borrow_mut().has_believed_copy.extend(passes_for_own.then(|| id.clone()));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
@@ -430,7 +438,7 @@ impl World {
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
         let lacks_sweep =
-            self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
+            self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks_memos(wallet, it));
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];

@@ -39,6 +39,7 @@ pub struct Status {
     pub journal_id: String,
     pub term: u64,
     pub book: Option<Address>,
+    pub book_snapshot: u64,
     pub ledger_height: Option<u64>,
     pub member: Option<String>,
     pub condition: Option<Condition>,
@@ -157,8 +158,17 @@ impl ServiceState {
         }
         let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
         let patience = BALANCE_PATIENCE * u32::from(asks_balances);
-        let (funds, assets) =
-            tokio::join!(self.funds(&addresses, patience), self.other_assets(&addresses, patience));
+        let book_snapshot = async {
+            if asks_balances {
+                self.read_book(patience).await?;
+            }
+            self.inspect(|wallet| wallet.book_snapshot()).await
+        };
+        let (funds, assets, book_snapshot) = tokio::join!(
+            self.funds(&addresses, patience),
+            self.other_assets(&addresses, patience),
+            book_snapshot
+        );
         let funds = funds?.into_iter().zip(assets);
         let look = move |it: &mut Wallet| {
             let of = |address| {
@@ -219,6 +229,7 @@ impl ServiceState {
             journal_id: self.readers.journal_id.clone(),
             term: self.term.load(Relaxed),
             book,
+            book_snapshot: book_snapshot?,
             // Expiry goes by final blocks.
             ledger_height: self.ledger_height().map(|tip| tip.saturating_sub(FINALITY_BLOCKS)),
             member: link.member.map(|index| members.client(index).url()),

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::routing::{get, post};
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use headwater_book::{Refusal, Standing};
 use headwater_client::api::ErrorCode;
 use headwater_format::{Address, HeadAddress, Sum};
@@ -104,6 +104,7 @@ async fn make_token(
     State(service): Shared,
     Extension(grant): Caller,
     Path(sub): Path<NonZeroU32>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>> {
     let TokenRequest { account, scope } = body.json()?;
@@ -115,7 +116,7 @@ async fn make_token(
     }
     let token = Token::generate();
     let id = token.id();
-    tokens::replace(&service, &grant, address, Some((id, scope))).await?;
+    tokens::replace(&service, &grant, address, Some((id, scope)), &headers).await?;
     Ok(Json(json!({
         "account": name, "sub": sub,
         "token": token.secret(), "scope": scope, "id_prefix": id_prefix(address),
@@ -127,11 +128,12 @@ async fn remove_token(
     Extension(grant): Caller,
     Path(sub): Path<NonZeroU32>,
     Query(query): Query<AccountQuery>,
+    headers: HeaderMap,
 ) -> Result<Json<Shown>> {
     let (name, account) = service.whole_account(&grant, query.account.as_deref())?;
     let address = account.sub_account(sub.get());
     service.require_open(address)?;
-    tokens::replace(&service, &grant, address, None).await?;
+    tokens::replace(&service, &grant, address, None, &headers).await?;
     Ok(Json(service.show_subs(name, &[address]).await?.remove(0)))
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use headwater_book::{Action, Refusal};
-use headwater_client::api::ErrorCode;
+use headwater_client::api::{AS_OF_HEADER, ErrorCode};
 use headwater_format::Address;
 use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
@@ -17,7 +18,7 @@ use headwater_http::{Scope, TokenId};
 use tokio::time::{Instant, sleep};
 
 use super::sub_accounts::change;
-use super::{Caller, ServiceState, Shared, unreadable};
+use super::{Caller, ServiceState, Shared, bad, unreadable};
 use crate::core::{Handle, Wallet};
 use crate::explain_refusal;
 use crate::sub_accounts::TokenChange;
@@ -95,15 +96,22 @@ pub async fn replace(
     grant: &Grant,
     address: Address,
     token: Option<(TokenId, Scope)>,
+    headers: &HeaderMap,
 ) -> Result<()> {
     if !grant.has_no_limits() {
         let why = "a customer's token would outlast and outrun this one: use a token with no \
                    `accounts`, and no lowered rate";
         return Err(Problem::new(ErrorCode::Forbidden, why));
     }
-    change(service, move |all| all.drop_token(address)).await?;
+    let as_of = headers.get(AS_OF_HEADER).map(|it| it.to_str().ok()?.parse().ok());
+    let is_bad = || bad(format!("`{AS_OF_HEADER}` is the status's `book_snapshot`"));
+    let as_of: Option<u64> = as_of.map(|it| it.ok_or_else(is_bad)).transpose()?;
+    change(service, move |all| all.drop_token(address, as_of)).await?;
     let new = TokenChange::now(address);
     let _asking = Asking(service.core.clone(), new);
+    if let Some(snapshot) = as_of {
+        service.inspect(move |wallet| wallet.limit_change(new.id(), snapshot)).await?;
+    }
     let request = headwater_book::Request {
         created_at_ms: Some(new.time_ms()),
         ..headwater_book::Request::new(new.id().text(), Action::Cancel)
@@ -112,6 +120,10 @@ pub async fn replace(
     if service.inspect(|it| it.is_settled()).await? {
         let why = "the head has settled, which ends all its tokens: make this one in the next head";
         return token.map_or(Ok(()), |_| Err(Problem::new(ErrorCode::Conflict, why)));
+    }
+    if as_of.is_some() && reply == Err(Refusal::Busy) {
+        let why = "another change of this token may have overtaken this one: ask again, if it is still wanted";
+        return Err(Problem::new(ErrorCode::NotReady, why));
     }
     match reply.map_err(|refusal| explain_refusal("", &refusal))?.state {
         headwater_book::State::Ended { snapshot: Some(snapshot), .. } => {

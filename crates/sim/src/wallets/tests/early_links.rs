@@ -176,3 +176,26 @@ fn an_ending_stays_the_same_if_a_thief_has_paid_it_in_an_unfinished_book_and_in_
     let is_of_last_head = |reply: &Reply| reply.as_ref().is_ok_and(|it| it.head.is_some());
     assert_needs("wallet-lets-endings-take-turns", Promise::W2, story, is_of_last_head);
 }
+
+#[test]
+fn a_command_does_not_tell_a_thiefs_early_link_in_a_book_that_it_does_not_list() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.signers.push(account(2));
+        world.fund_now(world.address(2), 100)?;
+        world.invoice("rent", 5);
+        let memo = Some(Memo::Cancelled(IdHash::of("rent")));
+        world.spend_all(world.address(2), &Default::default(), Vec::new(), memo)?;
+        world.invoices.all.get_mut("rent").unwrap().cancel_in(&world.head);
+        world.upgrade()?;
+        world.bind_to_one_book(true)?;
+        world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
+        let (of, vouches) = (world.scope(world.address(MAIN)), Vouches::ALL);
+        world.link_as_thief(of.account, Note::Memos { of, heir: None, digest: None, vouches })?;
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.wait(2)?;
+        world.look(1, "rent")
+    };
+    let is_barred = |reply: &Reply| matches!(reply, Err(Refusal::Barred(_)));
+    assert_needs("wallet-tells-early-links-of-any-book", Promise::W2, story, is_barred);
+}

@@ -57,3 +57,29 @@ fn history_that_turns_up_is_read_although_its_headers_all_have_one_time() {
         assert_needs("wallet-compares-gaps-by-time", Promise::W3, story, is_saved);
     }
 }
+
+/// See `journal/decisions/endings-behind-a-gap.md`.
+#[test]
+fn behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it() -> Verdict {
+    for is_thiefs in [false, true] {
+        let mut world = World::scripted(0, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        world.invoice("other", 5);
+        let cancelled = if is_thiefs { "rent" } else { "other" };
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, cancelled)?));
+        world.lose_history();
+        match is_thiefs {
+            true => world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?,
+            false => assert!(is_saved(&world.pay(0, "rent", MAIN)?)),
+        }
+        world.serve(1)?;
+        assert!(is_too_old(&world.look(1, "rent")?));
+        assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+        assert_eq!(world.head.balance(outsider("payee")), 5);
+        let with_history = world.look(0, cancelled)?;
+        assert!(has_ended(Unpaid::Cancelled)(&with_history));
+        assert_eq!(with_history.unwrap().other_payments.len(), usize::from(is_thiefs));
+    }
+    Ok(())
+}

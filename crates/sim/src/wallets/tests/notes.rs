@@ -166,10 +166,12 @@ fn a_disowned_payment_gives_way_to_the_cancellation_in_a_book_that_is_joined() -
 
 #[test]
 fn a_status_that_was_told_stays_when_a_book_with_an_older_ending_is_joined() {
-    let story = |seed| {
+    let story = |seed, has_adopted| {
         let mut world = World::scripted(seed, true)?;
         world.invoice("rent", 5);
-        world.name_heir(world.address(SIDE), world.address(SIDE), None)?;
+        if has_adopted {
+            world.name_heir(world.address(SIDE), world.address(SIDE), None)?;
+        }
         world.link_as_thief(
             world.address(SIDE),
             Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle),
@@ -180,7 +182,9 @@ fn a_status_that_was_told_stays_when_a_book_with_an_older_ending_is_joined() {
         world.serve(0)?;
         world.look(0, "rent")
     };
-    assert_needs("wallet-takes-back-an-ending", Promise::W2, story, has_ended(Unpaid::Cancelled));
+    let stays = has_ended(Unpaid::Cancelled);
+    (0..SEEDS).for_each(|seed| assert!(stays(&story(seed, false).unwrap())));
+    assert_needs("wallet-takes-back-an-ending", Promise::W2, |seed| story(seed, true), stays);
 }
 
 #[test]
@@ -247,4 +251,25 @@ fn an_address_that_only_a_journal_of_0_6_0_calls_former_is_named_and_in_no_feed(
         world.pay(0, "rent", SIDE)
     };
     assert_needs("wallet-lists-an-old-journals-formers", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn an_address_that_only_a_journal_of_0_6_0_calls_former_makes_no_unpaid_order_saved() -> Verdict {
+    for role in [Role::Service, Role::Command] {
+        let (mut world, mut past) = (World::scripted(0, false)?, Past::default());
+        world.pay_as_before("rent", SIDE)?;
+        world.move_account(&mut past, SIDE)?;
+        world.wallets[0].disk = world.old_journal(&past, 6, false);
+        world.signers[SIDE].formers.clear();
+        world.upgrade()?;
+        world.serve(0)?;
+        world.start(0, role, world.signers.clone());
+        world.wait(2)?;
+        let own = Order::new(world.address(SIDE), Output::new(5, outsider("landlord")));
+        let reply = world.engine(0).request(Request::new("rent".into(), Action::Pay(own))).unwrap();
+        assert!(matches!(reply, Err(Refusal::Conflict(_))), "{reply:?}");
+        world.invoice("water", 5);
+        assert!(is_saved(&world.pay(0, "water", SIDE)?));
+    }
+    Ok(())
 }

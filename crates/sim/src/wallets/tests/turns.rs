@@ -99,3 +99,18 @@ fn an_offer_that_is_gone_makes_only_its_own_addresss_orders_ask_first() {
     assert_eq!([asks_first(1), asks_first(2)], [true, false]);
     assert_eq!(with_mutant("wallet-doubts-all-offers", || asks_first(2)), Some(true));
 }
+
+#[test]
+fn only_a_standby_leaves_a_chore_to_its_partner() -> Verdict {
+    let (mut world, key) = (World::scripted(0, true)?, IdHash::of("chore"));
+    world.serve(0)?;
+    world.invoice("chore", 5);
+    world.invoices.all.get_mut("chore").unwrap().created_at_ms = Some(world.wall_ms() + 9000);
+    assert!(is_pending(&world.send(0, "chore", MAIN)?));
+    for (event, pending) in [(Event::TakeOver, 1), (Event::StandBy, 0)] {
+        world.tell(0, event)?;
+        world.engine(0).leave_to_partner(key);
+        assert_eq!(world.engine(0).summary().pending, pending);
+    }
+    Ok(())
+}

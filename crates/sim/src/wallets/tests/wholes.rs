@@ -273,9 +273,30 @@ fn a_begun_batch_keeps_its_money_from_an_older_one() {
         make_withdrawal(&mut world, WAGES[1], 300, false);
         world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
         let reply = last_wage_after_rent(&mut world)?;
-        let b = world.look(0, "bonus")?;
-        assert!(has_ended(Unpaid::TooLittle)(&b), "{b:?}");
+        assert!(has_ended(Unpaid::TooLittle)(&world.look(0, "bonus")?));
         Ok(reply)
     };
     assert_needs("wallet-prefers-no-begun-batch", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_withdrawal_that_is_failing_keeps_no_money_from_the_next_order() {
+    let story = |seed| {
+        let mut world = crowded(seed)?;
+        make_withdrawal(&mut world, "plain", 900, true);
+        world.invoices.all.get_mut("plain").unwrap().created_at_ms = None;
+        let _ = world.send(0, "plain", MAIN)?;
+        world.wait(1)?;
+        let tasks = world.engine(0).save().unwrap();
+        world.wallets[0].engine = None;
+        world.wallets[0].disk.0.borrow_mut().orders = order_log::commit(world.head.id, 0, &tasks);
+        world.invoice("rent", 200);
+        assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+        world.start(0, Role::Service, world.signers.clone());
+        world.invoice("tip", 1);
+        let reply = world.pay(0, "tip", MAIN)?;
+        require!(W2, !has_ended(Unpaid::TooLittle)(&reply), "its money is there");
+        Ok(reply)
+    };
+    assert_needs("wallet-keeps-a-failures-money", Promise::W2, story, is_saved);
 }
