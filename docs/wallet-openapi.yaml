@@ -425,7 +425,7 @@ components:
     asOf:
       name: headwater-as-of
       in: header
-      description: The status's `book_snapshot`. The change gets `not_ready` if the token has changed since.
+      description: The status's `book_snapshot`. The change gets `conflict` if the token has changed since.
       schema: { $ref: "#/components/schemas/Count" }
     asset:
       name: asset

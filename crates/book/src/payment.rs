@@ -75,9 +75,21 @@ pub struct Task {
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct BatchId {
+    /// Every wallet gives the same ids the same one.
     pub name: u64,
     /// Its latest `created_at`. All its orders wait for that, or their money could go in between.
     pub due_ms: Option<u64>,
+}
+
+impl BatchId {
+    /// A link that fails one of a batch's orders has the name as its `valid_until`, which older
+    /// wallets ignore. So each is a height that never comes, and that JSON can still carry.
+    pub(crate) const FIRST_NAME: u64 = 1 << 52;
+
+    pub(crate) fn name_of(keys: impl Iterator<Item = IdHash>) -> u64 {
+        let hash = short_hash("wallet batch", &std::collections::BTreeSet::from_iter(keys));
+        Self::FIRST_NAME + u64::from_le_bytes(hash) % Self::FIRST_NAME
+    }
 }
 
 impl Task {

@@ -306,5 +306,7 @@ fn pruned(first: u64) -> (StatusCode, Vec<u8>) {
 }
 
 fn pays_nothing(transfer: &[u8]) -> bool {
-    headwater_format::decode::<Transfer>(transfer).unwrap().body.outputs.is_empty()
+    let body = headwater_format::decode::<Transfer>(transfer).unwrap().body;
+    let is_merge = body.outputs.len() == 1 && body.link().is_some_and(|it| it.note.is_empty());
+    body.outputs.is_empty() || is_merge
 }

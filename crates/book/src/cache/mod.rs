@@ -34,6 +34,8 @@ const CREATED: u8 = b'c';
 const HEARSAY: u8 = b'h';
 /// The same: the order, if any, of an id that is known to have failed as the head before settled.
 const FAILED: u8 = b'f';
+/// The same: the name of the whole batch with which it has failed.
+const BATCH: u8 = b'w';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
 /// Only a command's cache has this row, and the rows below.
@@ -235,6 +237,14 @@ impl<R: Rows> Cache<R> {
     pub(crate) fn set_failure(&mut self, key: IdHash, order: &Option<Order>) -> io::Result<()> {
         let first = self.failure(key)?.flatten();
         self.put(encode(&(RECORD, key, FAILED)), &first.as_ref().or(order.as_ref()))
+    }
+
+    pub(crate) fn failed_batch(&self, key: IdHash) -> io::Result<Option<u64>> {
+        self.get(&encode(&(RECORD, key, BATCH)))?.as_deref().map(parse).transpose()
+    }
+
+    pub(crate) fn set_failed_batch(&mut self, key: IdHash, name: u64) -> io::Result<()> {
+        self.put(encode(&(RECORD, key, BATCH)), &name)
     }
 
     pub(crate) fn hearsay(&self, key: IdHash) -> io::Result<Option<Record>> {

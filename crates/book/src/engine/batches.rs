@@ -16,6 +16,7 @@ const PATIENCE_MS: u64 = 10_000;
 pub struct Batch {
     ticket: u64,
     requests: Vec<Request>,
+    name: u64,
     rest: Option<Rest>,
     deadline_ms: u64,
     /// It goes by decisive listings of this number or later.
@@ -34,6 +35,7 @@ impl<R: Rows> Engine<R> {
         let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
         self.batches.push(Batch {
             ticket,
+            name: BatchId::name_of(requests.iter().map(|it| IdHash::of(&it.id))),
             requests,
             rest,
             deadline_ms,
@@ -72,9 +74,16 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
-        let (mut tasks, mut is_begun, rest) = (Vec::new(), batch.rest.is_some(), batch.rest);
+        let (mut tasks, mut is_begun, mut rest) = (Vec::new(), batch.rest.is_some(), batch.rest);
         for request in &batch.requests {
-            match self.consider(IdHash::of(&request.id), request)? {
+            let key = IdHash::of(&request.id);
+            // Another wallet has begun to fail it.
+            if self.cache.failed_batch(key)? == Some(batch.name)
+                && !mutant("wallet-revives-a-batch")
+            {
+                rest = Some(Rest::Failed);
+            }
+            match self.consider(key, request)? {
                 Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
                 Outcome::Reply(Ok(Report { state, .. })) => {
                     is_begun |= matches!(state, State::Ended { ending: Ending::Saved(_), .. })
@@ -100,8 +109,7 @@ impl<R: Rows> Engine<R> {
             }
             let verdict =
                 task.verdict.or((rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
-            let name = new.first().map_or(task.key, |first| first.key);
-            let batch = Some(BatchId { name: u128::from_be_bytes(name.0) as u64, due_ms });
+            let batch = Some(BatchId { name: batch.name, due_ms });
             new.push(Task { is_funded: true, batch, verdict, ..task });
         }
         needs.retain(|_, _| rest.is_none() || !mutant("wallet-takes-any-rest"));

@@ -258,6 +258,10 @@ impl<R: Rows> Engine<R> {
                 return Ok(());
             }
         };
+        if let Some(name) = body.valid_until.filter(|_| ending == Ending::Unpaid(Unpaid::TooLittle))
+        {
+            self.cache.set_failed_batch(keys[0], name)?;
+        }
         // The wallet's own books go by time. A thief's must not, or it could overturn an ending.
         let is_own = is_own || self.is_own_book(source);
         let is_timed = is_own && source.scope().is_some_and(|it| it.head == self.head());

@@ -87,7 +87,7 @@ impl<R: Rows> Engine<R> {
             let output = &task.order.as_ref().expect("only orders are listed").output;
             let kept = self.lines.purses[&pocket].kept_from(task).saturating_sub(batched);
             if kept + u128::from(output.amount) > u128::from(has - sum)
-                || !self.has_key_of(pocket.address)
+                || !self.has_keys_for(task, pocket)
             {
                 self.enqueue(key);
             } else {

@@ -130,7 +130,7 @@ impl<R: Rows> Engine<R> {
             let (amount, is_withdrawal) = (order.cost(), order.output.to_main_ledger);
             let kept = purse.kept_from(&open.task);
             let has = purse.worth().saturating_sub(kept + u128::from(sum));
-            if !self.has_key_of(pocket.address) || order.first_height() > Some(height) {
+            if !self.has_keys_for(&open.task, pocket) || order.first_height() > Some(height) {
                 self.amend(key, |open| open.line = Line::Aside);
             } else if amount == 0 {
                 self.link_payment(key, pocket, None);
@@ -222,9 +222,14 @@ impl<R: Rows> Engine<R> {
         let valid_from = task
             .valid_until
             .filter(|_| why == Unpaid::Expired && !mutant("wallet-expires-on-a-members-word"));
+        let batch =
+            task.batch.filter(|it| why == Unpaid::TooLittle && it.name >= BatchId::FIRST_NAME);
         let note = Note::Unpaid(key, self.verdict(task, why));
         self.amend(key, |open| open.line = Line::SignedUnpaid);
-        let limit = |body: &mut Body| body.valid_from = valid_from.map(|it| it + 1);
+        let limit = |body: &mut Body| {
+            body.valid_from = valid_from.map(|it| it + 1);
+            body.valid_until = batch.map(|it| it.name);
+        };
         self.launch_link(None, Some(note), Purpose::Ends(key), limit);
     }
 

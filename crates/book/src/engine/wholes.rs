@@ -26,6 +26,8 @@ pub struct Wholes {
     needs: BTreeMap<BatchId, BTreeMap<Pocket, u128>>,
     /// Whether it is covered, as found since transfers were last dropped, or a purse got poorer.
     findings: BTreeMap<BatchId, bool>,
+    /// Those that were found to wait for the key of one of their accounts.
+    keyless: BTreeSet<BatchId>,
     /// Those that were found to need listings since the last poll.
     unknown: BTreeSet<BatchId>,
     /// The first listing by which it may be found not to be.
@@ -50,6 +52,10 @@ impl Wholes {
         *need = if is_in { *need + amount } else { *need - amount };
         if *need == 0 {
             needs.remove(&pocket);
+            // The orders that lacked a key may have been cancelled.
+            if self.keyless.remove(&batch) {
+                self.findings.remove(&batch);
+            }
         }
         if needs.is_empty() {
             self.needs.remove(&batch);
@@ -98,6 +104,7 @@ impl Wholes {
 
     pub fn doubt_all(&mut self) {
         self.findings.clear();
+        self.keyless.clear();
     }
 
     pub fn note_ending(&mut self, task: &Task, record: &Record) {
@@ -114,6 +121,12 @@ impl<R: Rows> Engine<R> {
     pub(super) fn is_batch_covered(&mut self, key: IdHash, pocket: Pocket) -> Option<bool> {
         let batch = self.open[&key].task.batch.filter(|_| !mutant("wallet-pays-part-of-a-batch"));
         batch.map_or(Some(true), |it| self.is_covered(it, pocket))
+    }
+
+    /// Call it once its batch is known to be covered.
+    pub(super) fn has_keys_for(&self, task: &Task, pocket: Pocket) -> bool {
+        self.has_key_of(pocket.address)
+            && task.batch.is_none_or(|it| !self.wholes.keyless.contains(&it))
     }
 
     /// What the pocket keeps for batches that are about to fail. None until that is known.
@@ -167,7 +180,10 @@ impl<R: Rows> Engine<R> {
                 _ => need + self.kept_for_covered(pocket),
             };
             if is_listed && worth >= sum {
-                if !self.prove_money(pocket, sum) {
+                // Its money is proven once the key has come, which puts all findings in doubt.
+                if !self.has_key_of(pocket.address) && !mutant("wallet-proves-with-no-key") {
+                    self.wholes.keyless.insert(batch);
+                } else if !self.prove_money(pocket, sum) {
                     finding = None;
                 }
                 continue;

@@ -32,6 +32,8 @@ pub struct Disk {
     pub unsynced_gaps: Gaps,
     /// The ids that it has called saved by a thief's copy, while their first ending was in a gap.
     pub has_believed_copy: BTreeSet<String>,
+    /// See [`super::World::is_misled_from_the_start`].
+    pub was_misled: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -57,6 +59,7 @@ impl Disk {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
         (self.seal, self.has_believed_copy) = (Some(None), BTreeSet::new());
+        self.was_misled.clear();
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

@@ -323,6 +323,9 @@ impl World {
                 format!("{state:?}")
             )
         });
+        if self.is_misled_from_the_start(wallet, id, reply) {
+            return Ok(());
+        }
         let (invoice, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.clone());
         let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
         match reply {

@@ -1,5 +1,6 @@
 //! A thief who has the accounts' keys, until the owner replaces them.
 
+use headwater_book::old::Memo;
 use headwater_book::*;
 use headwater_format::{
     Address, Body, Hash, HeadId, Link, Output, PublicKey, Transfer, TransferId,
@@ -29,6 +30,55 @@ impl World {
             links: Vec::new(),
             planted: Vec::new(),
         }
+    }
+
+    /// The promises assume that no thief has the key before a wallet's first start in a head from before
+    /// 0.8.0. A bold one has. That excuses only this: it has vouched that the book has all memos, the id
+    /// had ended in memos that the wallet neither lists nor has seen adopted, and it tells a thief's link.
+    pub fn is_misled_from_the_start(&mut self, wallet: usize, id: &str, reply: &Reply) -> bool {
+        let (invoice, wallet) = (&self.invoices.all[id], &self.wallets[wallet]);
+        let (key, links) = (IdHash::of(id), || self.head.links.values().flatten());
+        let is_misled = || {
+            let read_through = wallet.engine.as_ref()?.summary().read_through;
+            let ends_it = |it: &Output| match Memo::in_reference(&it.reference) {
+                Some(
+                    Memo::Paid(id)
+                    | Memo::Cancelled(id)
+                    | Memo::TooLittle(id)
+                    | Memo::Earmarked { id, .. },
+                ) => id == key,
+                _ => false,
+            };
+            let spends =
+                self.head.spends.iter().flat_map(|(at, all)| all.iter().map(move |it| (*at, it)));
+            let (account, _) = spends
+                .filter(|it| it.1.outputs.iter().any(ends_it))
+                .min_by_key(|it| it.1.snapshot)?;
+            let mut adoptions =
+                links().filter(|it| it.1.snapshot <= read_through).filter_map(|(link, it)| {
+                    let Note::Memos { of, .. } = Note::read(&it.body.link()?.note)? else {
+                        return None;
+                    };
+                    Some((self.false_adoptions.contains(link), of.account))
+                });
+            let lists_it = |it: &Signer| it.address == account || it.formers.contains(&account);
+            Some(
+                !wallet.signers.iter().any(lists_it)
+                    && adoptions.clone().all(|it| it.1 != account)
+                    && adoptions.any(|it| it.0),
+            )
+        };
+        let is_ending = matches!(
+            reply,
+            Ok(Report { state: State::Ended { .. }, .. }) | Err(Refusal::Conflict(_))
+        );
+        let is_forged = invoice.forged.is_some() || !invoice.copies.is_empty();
+        let is_misled = is_ending
+            && is_forged
+            && (wallet.disk.0.borrow().was_misled.contains(id) || is_misled() == Some(true));
+        wallet.disk.0.borrow_mut().was_misled.extend(is_misled.then(|| id.into()));
+        self.paths.reach_if(is_misled, "wallet: a thief was there before its first start");
+        is_misled
     }
 
     fn link_with(
@@ -92,6 +142,7 @@ impl World {
             let transfer = self.link_with(&thief.keys, link, None, Vec::new());
             if self.run_now(&transfer)? {
                 thief.links.push(transfer.id());
+                self.false_adoptions.push(transfer.id());
                 self.paths.reach("wallet: a thief adopts");
                 let riddle = (transfer.id(), self.head.time_ms(self.head.saved()));
                 self.riddles.extend(is_riddle.then_some(riddle));

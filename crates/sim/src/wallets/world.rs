@@ -130,6 +130,7 @@ pub struct World {
     pub disowned: Vec<TransferId>,
     /// A thief's links that adopt what nobody can read, each with its time.
     pub riddles: Vec<(TransferId, u64)>,
+    pub false_adoptions: Vec<TransferId>,
     /// An old journal has an ending that a member made up.
     pub has_false_hearsay: bool,
     pub keys_made: usize,
@@ -177,6 +178,7 @@ impl World {
             signers: (0..=dice.index(3)).map(account).collect(),
             disowned: Vec::new(),
             riddles: Vec::new(),
+            false_adoptions: Vec::new(),
             has_false_hearsay: false,
             wallets: (0..=dice.index(3)).map(|_| Wallet::default()).collect(),
             keys_made: 0,

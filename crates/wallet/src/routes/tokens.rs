@@ -122,8 +122,8 @@ pub async fn replace(
         return token.map_or(Ok(()), |_| Err(Problem::new(ErrorCode::Conflict, why)));
     }
     if as_of.is_some() && reply == Err(Refusal::Busy) {
-        let why = "another change of this token may have overtaken this one: ask again, if it is still wanted";
-        return Err(Problem::new(ErrorCode::NotReady, why));
+        let why = "another change of this token has come in between: if this one is still wanted, make it anew";
+        return Err(Problem::new(ErrorCode::Conflict, why));
     }
     match reply.map_err(|refusal| explain_refusal("", &refusal))?.state {
         headwater_book::State::Ended { snapshot: Some(snapshot), .. } => {

@@ -92,7 +92,7 @@ fn a_batch_with_mixed_dates_does_not_half_fail_before_the_partner_gets_it_with_n
         require!(W2, is_paid[0] == is_paid[1], "it is half paid");
         world.look(1, WAGES[0])
     };
-    assert_needs("wallet-begins-a-batch-early", Promise::W2, story, is_saved);
+    (0..SEEDS).for_each(|seed| assert!(is_saved(&story(seed).unwrap())));
 }
 
 #[test]
@@ -299,4 +299,54 @@ fn a_withdrawal_that_is_failing_keeps_no_money_from_the_next_order() {
         Ok(reply)
     };
     assert_needs("wallet-keeps-a-failures-money", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn the_partner_fails_the_rest_of_a_batch_that_a_dead_wallet_had_begun_to_fail() {
+    let story = |seed| {
+        let mut world = robbed(seed, 3000)?;
+        // A twin of this world shows what the wallet signs. Here only its first failure is saved.
+        let last = world.head.record(world.address(MAIN)).last;
+        let mut twin = robbed(seed, 3000)?;
+        twin.serve(0)?;
+        let mut links = twin.head.links[&world.address(MAIN)].iter().map(|it| &it.1.body);
+        let failure = Note::Unpaid(IdHash::of(WAGES[0]), Unpaid::TooLittle).bytes();
+        let first = links.find(|it| it.link().unwrap().note == failure).unwrap();
+        let body =
+            first.link().unwrap().clone().into_body(world.head.id, last, Vec::new(), Vec::new());
+        assert!(
+            world
+                .run_now(&witnessed(Body { valid_until: first.valid_until, ..body }, [owner()]))?
+        );
+        world.fund_now(world.address(MAIN), 5000)?;
+        world.request_whole(1, WAGES.map(|id| world.order_for(1, id, MAIN)).into())?;
+        last_wage(&mut world, 1)
+    };
+    assert_needs("wallet-revives-a-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_batch_that_waits_for_one_accounts_key_holds_up_no_other_order() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.has_own_member = false;
+        world.serve(0)?;
+        for id in WAGES {
+            world.invoice(id, 5);
+            world.invoices.all.get_mut(id).unwrap().created_at_ms = Some(world.wall_ms() + 3000);
+        }
+        world.request_whole(0, [MAIN, SIDE].map(|at| world.order_for(0, WAGES[at], at)).into())?;
+        world.wait(1)?;
+        let stale = world.signers.clone();
+        world.wallets[0].engine = None;
+        world.replace_key(SIDE)?;
+        world.start(0, Role::Service, stale);
+        world.wait(5)?;
+        world.invoice("rent", 1);
+        require!(W3, is_saved(&world.pay(0, "rent", MAIN)?), "it waits for another's key");
+        assert!(is_pending(&world.look(0, WAGES[0])?));
+        world.serve(0)?;
+        world.look(0, WAGES[1])
+    };
+    assert_needs("wallet-proves-with-no-key", Promise::W3, story, is_saved);
 }
