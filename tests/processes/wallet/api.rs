@@ -50,6 +50,11 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     for path in ["/v1/status", "/healthz", "/readyz", "/v1/payments", "/v1/incoming"] {
         checker.call(path, path, &null).await;
     }
+    let asked = json!({ "orders": { "unknown": "ab".repeat(32) } });
+    assert_eq!(
+        checker.call("/v1/order-tokens", "/v1/order-tokens", &asked).await["tokens"],
+        json!({})
+    );
     let metrics = checker.call("/metrics", "/metrics", &null).await;
     let count = text(&metrics).lines().find(|it| it.starts_with("headwater_wallet_saved_total{"));
     assert!(count.unwrap().ends_with("} 2"), "{metrics}");
@@ -61,7 +66,7 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     );
     assert_eq!(
         checker.spec["paths"].as_object().unwrap().len(),
-        23,
+        24,
         "every path is tried: here, for sub-accounts or for assets"
     );
 

@@ -1,5 +1,6 @@
 //! The links that a wallet makes before it pays: they adopt what it lists, and bind its accounts.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use headwater_format::{Address, TransferId};
@@ -230,6 +231,20 @@ impl<R: Rows> Engine<R> {
     pub(super) fn has_live_earmarks(&self, source: Source) -> bool {
         self.sources[source].memos.earmarks.values().any(Earmark::is_live)
             && self.minds_earmarks_of(source)
+    }
+
+    pub(super) fn earmarked_ids(&self) -> BTreeSet<IdHash> {
+        let accounts = self.accounts.signers.iter().map(|it| Source::Memos(self.scope(it.address)));
+        let earmarks = accounts.flat_map(|it| self.sources[it].memos.earmarks.values());
+        let counts = !self.is_settled() && !mutant("wallet-tells-links-of-earmarked-ids");
+        earmarks.filter(|it| counts && it.fate == Fate::Unspent).map(|it| it.id).collect()
+    }
+
+    /// Only a thief links such an id, whose payment may be saved unseen.
+    pub(super) fn may_yet_be_paid(&self, key: IdHash, record: &Record) -> bool {
+        matches!(record.origin, Origin::Link { .. })
+            && !record.is_confirmed
+            && self.preparation.earmarked.contains(&key)
     }
 
     /// Sees to it that nothing which an older wallet has signed can still pay an id. True once that

@@ -29,8 +29,8 @@ pub struct Batch {
 }
 
 impl<R: Rows> Engine<R> {
-    /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` that is not covered
-    /// fails and is not refused, as its ids are pending already.
+    /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` is taken whatever the
+    /// addresses have, as its ids are pending already. It gets only what earlier batches leave.
     pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>, rest: Option<Rest>) {
         let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
         self.batches.push(Batch {
@@ -74,7 +74,7 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
-        let (mut tasks, mut is_begun, mut rest) = (Vec::new(), batch.rest.is_some(), batch.rest);
+        let (mut tasks, mut is_begun, mut rest) = (Vec::new(), false, batch.rest);
         for request in &batch.requests {
             let key = IdHash::of(&request.id);
             // Another wallet has begun to fail it.
@@ -102,9 +102,11 @@ impl<R: Rows> Engine<R> {
                     None => continue,
                 }
             }
-            if let Some(order) = task.order.as_ref().filter(|_| {
-                task.verdict.is_none() && rest != Some(Rest::Failed) && !self.has_ended()
-            }) {
+            if let Some(order) = task
+                .order
+                .as_ref()
+                .filter(|_| task.verdict.is_none() && rest.is_none() && !self.has_ended())
+            {
                 *needs.entry(order.pocket()).or_insert(0) += u128::from(order.cost());
             }
             let verdict =
@@ -112,7 +114,6 @@ impl<R: Rows> Engine<R> {
             let batch = Some(BatchId { name: batch.name, due_ms });
             new.push(Task { is_funded: true, batch, verdict, ..task });
         }
-        needs.retain(|_, _| rest.is_none() || !mutant("wallet-takes-any-rest"));
         if !new.is_empty() && self.standing() != Standing::Current {
             return Ok(Some(Err(self.refusal_to_wait())));
         } else if new.iter().any(|task| self.is_full_for(task, new.len())) && !self.has_ended() {

@@ -35,6 +35,8 @@ pub struct Preparation {
     pub has_probed: bool,
     /// The addresses whose entries have all been spent, for the sake of their memos.
     pub swept: BTreeSet<Address>,
+    /// Ids that an older wallet's transfer can still pay, as no wallet has swept its entry yet.
+    pub earmarked: BTreeSet<IdHash>,
     /// The accounts that a link is known to have bound.
     pub bound: BTreeSet<Address>,
     /// The member has no room for more records, so accounts stay unbound until they pay.
@@ -145,6 +147,7 @@ impl<R: Rows> Engine<R> {
         }
         if self.stage == Stage::Ready && self.has_caught_up() && self.preparation.has_news {
             self.preparation.has_news = false;
+            self.preparation.earmarked = self.earmarked_ids();
             self.tell_doubts();
             self.note_whole();
             self.tokens.check_all();

@@ -330,7 +330,7 @@ impl<R: Rows> Engine<R> {
         };
         self.look_for_second_payment(key, &record)?;
         // It may yet give way to one that is read later.
-        if !self.knows_all() {
+        if !self.knows_all() || self.may_yet_be_paid(key, &record) {
             let record = self.cache.add(key, record)?;
             self.follow_payout(&record);
             return Ok(());

@@ -66,12 +66,6 @@ impl<R: Rows> Engine<R> {
             (true, false) => false,
             (false, true) => true,
             _ if self.is_surely_before(rival, record) => true,
-            // Or each would displace the other in turn.
-            _ if self.is_surely_before(record, rival)
-                && !mutant("wallet-lets-endings-take-turns") =>
-            {
-                false
-            }
             _ => {
                 self.came_before_link(rival, record)
                     && (!hides_payment || self.shared_ids(rival, record))
@@ -126,6 +120,11 @@ impl<R: Rows> Engine<R> {
             || (rival.is_older_than(link) && !mutant("wallet-believes-an-early-stop"));
         match (self.counts_from(rival, !rival.is_stopped()), self.counts_from(link, waits)) {
             _ if !matches!(link.origin, Origin::Link { .. }) => false,
+            _ if self.is_surely_before(link, rival)
+                && !mutant("wallet-lets-endings-take-turns") =>
+            {
+                false
+            }
             _ if mutant("wallet-believes-links-before-an-adoption") => false,
             _ if mutant("wallet-orders-books-by-adoption") => false,
             _ if mutant("wallet-dates-strangers-endings") => rival.is_older_than(link),

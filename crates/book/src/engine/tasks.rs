@@ -118,6 +118,7 @@ impl<R: Rows> Engine<R> {
         created_at_ms: Option<u64>,
     ) -> io::Result<bool> {
         Ok(self.can_tell(record)
+            && !self.may_yet_be_paid(key, record)
             && (self.knows_all() || !self.follows_failure(key, record, created_at_ms)?))
     }
 

@@ -83,7 +83,7 @@ impl Wholes {
     ) -> Vec<BatchId> {
         let short_pockets = |batch| self.needs[&batch].keys().copied().filter(&is_short);
         let (mut line, mut pockets) = (vec![batch], BTreeSet::from_iter(short_pockets(batch)));
-        if pockets.is_empty() {
+        if pockets.is_empty() || mutant("wallet-covers-whichever-batch-asks") {
             return line;
         }
         let open = self.needs.keys().filter(|it| !self.findings.contains_key(it));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use headwater_book::*;
 
-use super::world::World;
+use super::world::{World, owner};
 
 /// How far past memos that are gone a command may doubt an id.
 const COMMAND_MARGIN_MS: u64 = 3_600_000;
@@ -73,6 +73,31 @@ impl World {
         let Gaps { memos_ms, ref unread, .. } = self.wallets[wallet].disk.0.borrow().gaps;
         let has_unread = unread.iter().any(|it| matches!(it, Source::Memos(_)));
         Some(time_ms) <= memos_ms || (has_unread && self.lacks(wallet, Some(time_ms)))
+    }
+
+    /// A thief has paid the id in one book, after it had ended unpaid in another. Whether the wallet was
+    /// denied that one's adoption of an account, which alone shows that they are not two wallets' books.
+    pub fn may_take_books_for_strangers(&self, wallet: usize, id: &str) -> bool {
+        let (invoice, key) = (&self.invoices.all[id], IdHash::of(id));
+        let denied_ms = self.wallets[wallet].disk.0.borrow().gaps.links_ms;
+        if invoice.paid.is_some()
+            || denied_ms.is_none()
+            || invoice.loot.len() + invoice.copies.len() == 0
+        {
+            return false;
+        }
+        let note = |it: &SavedLink| Note::read(&it.body.link()?.note);
+        let books = || self.heads().flat_map(|it| &it.links).filter(|it| it.0.owner == owner());
+        books().any(|(book, links)| {
+            let mut others = books().filter(|it| it.0 != book).flat_map(|it| it.1);
+            let mut denied = links.iter().filter(|it| Some(it.1.time_ms) <= denied_ms);
+            others.any(|it| invoice.loot.contains(&it.0) || invoice.copies.contains(&it.0))
+                && denied
+                    .any(|it| matches!(note(&it.1), Some(Note::Memos { .. } | Note::Book { .. })))
+                && links
+                    .iter()
+                    .any(|it| matches!(note(&it.1), Some(Note::Unpaid(its, _)) if its == key))
+        })
     }
 
     pub fn lacks(&self, wallet: usize, time_ms: Option<u64>) -> bool {

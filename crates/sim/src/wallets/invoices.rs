@@ -351,15 +351,21 @@ impl World {
                     .or(invoice.ended_ms);
                 let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
                 // Only the caller's own order shows that its payee has the money.
-                let has_order = request.action.order().is_some()
-                    || self.wallets[wallet].is_command
-                    || disk.borrow().taken.contains(id)
-                    || disk.borrow().inherited.contains(id);
+                let has_order = || {
+                    request.action.order().is_some()
+                        || self.wallets[wallet].is_command
+                        || disk.borrow().taken.contains(id)
+                        || order_log::read::<Task>(&disk.borrow().orders)
+                            .tasks
+                            .iter()
+                            .any(|it| it.id == *id)
+                        || disk.borrow().inherited.contains(id)
+                };
                 let is_as_ordered =
                     report.order.as_ref().is_some_and(|it| it.output == invoice.orders[0].output);
                 let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
                     && is_as_ordered
-                    && ((is_hidden && has_order) || disk.borrow().has_believed_copy.contains(id));
+                    && ((is_hidden && has_order()) || disk.borrow().has_believed_copy.contains(id));
                 disk.borrow_mut().has_believed_copy.extend(passes_for_own.then(|| id.clone()));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
@@ -442,6 +448,7 @@ impl World {
         // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
         let lacks_sweep =
             self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks_memos(wallet, it));
+        let lacks_tie = self.may_take_books_for_strangers(wallet, id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];
@@ -453,7 +460,7 @@ impl World {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
             let is_ordered = invoice.paid.is_some() && request.action.order().is_some();
-            let is_due = seems_old || (lacks_sweep && !is_ordered) || is_first;
+            let is_due = seems_old || (lacks_sweep && !is_ordered) || lacks_tie || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;

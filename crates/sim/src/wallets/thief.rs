@@ -34,12 +34,11 @@ impl World {
 
     /// The promises assume that no thief has the key before a wallet's first start in a head from before
     /// 0.8.0. A bold one has. That excuses only this: it has vouched that the book has all memos, the id
-    /// had ended in memos that the wallet neither lists nor has seen adopted, and it tells a thief's link.
+    /// had ended in memos that the wallet does not list and no wallet had adopted by then, and it tells a thief's link.
     pub fn is_misled_from_the_start(&mut self, wallet: usize, id: &str, reply: &Reply) -> bool {
         let (invoice, wallet) = (&self.invoices.all[id], &self.wallets[wallet]);
         let (key, links) = (IdHash::of(id), || self.head.links.values().flatten());
         let is_misled = || {
-            let read_through = wallet.engine.as_ref()?.summary().read_through;
             let ends_it = |it: &Output| match Memo::in_reference(&it.reference) {
                 Some(
                     Memo::Paid(id)
@@ -54,19 +53,15 @@ impl World {
             let (account, _) = spends
                 .filter(|it| it.1.outputs.iter().any(ends_it))
                 .min_by_key(|it| it.1.snapshot)?;
-            let mut adoptions =
-                links().filter(|it| it.1.snapshot <= read_through).filter_map(|(link, it)| {
-                    let Note::Memos { of, .. } = Note::read(&it.body.link()?.note)? else {
-                        return None;
-                    };
-                    Some((self.false_adoptions.contains(link), of.account))
-                });
+            let adoptions = links().filter_map(|(link, it)| {
+                let Note::Memos { of, .. } = Note::read(&it.body.link()?.note)? else {
+                    return None;
+                };
+                let is_false = self.false_adoptions.contains(link);
+                (is_false || of.account == account).then_some((it.snapshot, is_false))
+            });
             let lists_it = |it: &Signer| it.address == account || it.formers.contains(&account);
-            Some(
-                !wallet.signers.iter().any(lists_it)
-                    && adoptions.clone().all(|it| it.1 != account)
-                    && adoptions.any(|it| it.0),
-            )
+            Some(!wallet.signers.iter().any(lists_it) && adoptions.min()?.1)
         };
         let is_ending = matches!(
             reply,

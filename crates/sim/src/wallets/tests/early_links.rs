@@ -199,3 +199,22 @@ fn a_command_does_not_tell_a_thiefs_early_link_in_a_book_that_it_does_not_list()
     let is_barred = |reply: &Reply| matches!(reply, Err(Refusal::Barred(_)));
     assert_needs("wallet-tells-early-links-of-any-book", Promise::W2, story, is_barred);
 }
+
+#[test]
+fn a_standby_does_not_tell_a_thiefs_link_while_an_older_wallet_can_still_pay_the_id() {
+    let story = |seed| {
+        let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
+        let (output, from) = (world.invoice("rent", 5), world.address(MAIN));
+        let payment = world.earmark(&mut Past::default(), from, rent, &output)?.unwrap();
+        world.upgrade()?;
+        world.start(0, Role::Standby, world.signers.clone());
+        world.wait(2)?;
+        assert!(world.run_now(&payment)?);
+        world.link_as_thief(from, Note::Unpaid(rent, Unpaid::Cancelled))?;
+        world.wait(2)?;
+        let _ = world.look(0, "rent")?;
+        world.tell(0, Event::TakeOver)?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-tells-links-of-earmarked-ids", Promise::W2, story, is_saved);
+}

@@ -96,11 +96,11 @@ fn a_batch_with_mixed_dates_does_not_half_fail_before_the_partner_gets_it_with_n
 }
 
 #[test]
-fn a_rest_takes_no_money_that_is_kept_for_another_order() {
+fn a_rest_takes_no_money_that_is_kept_for_another_batch() {
     let story = |seed| {
         let mut world = crowded(seed)?;
         make_withdrawal(&mut world, WAGES[0], 900, true);
-        let _ = world.send(0, WAGES[0], MAIN)?;
+        world.request_whole(0, vec![world.order_for(0, WAGES[0], MAIN)])?;
         world.wait(1)?;
         world.invoice("bonus", 800);
         world.hand_over(0, vec![world.order_for(0, "bonus", MAIN)], Some(Rest::Open))?;
@@ -110,7 +110,12 @@ fn a_rest_takes_no_money_that_is_kept_for_another_order() {
         require!(W2, is_saved(&world.look(0, WAGES[0])?), "its money was not kept");
         world.look(0, "bonus")
     };
-    assert_needs("wallet-takes-any-rest", Promise::W2, story, has_ended(Unpaid::TooLittle));
+    assert_needs(
+        "wallet-covers-whichever-batch-asks",
+        Promise::W2,
+        story,
+        has_ended(Unpaid::TooLittle),
+    );
 }
 
 #[test]
