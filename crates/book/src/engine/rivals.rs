@@ -198,8 +198,9 @@ impl<R: Rows> Engine<R> {
             .iter()
             .filter(|it| it.1.intakes.contains_key(&book) && is_it(it.0))
             .flat_map(|(_, it)| it.all_intakes().filter(|it| it.0 == book).map(|it| it.1));
+        let is_before_gaps = whole.is_none_or(|(last, _)| link.snapshot <= last.snapshot);
         match intakes.map(|it| it.spot).min() {
-            Some(spot) => (whole.is_none() && link < spot).then_some(spot.snapshot),
+            Some(spot) => (is_before_gaps && link < spot).then_some(spot.snapshot),
             None if mutant("wallet-believes-an-unfinished-book") => None,
             None => gone_until_ms.is_none().then_some(NEVER),
         }
