@@ -137,15 +137,12 @@ impl<R: Rows> Engine<R> {
     fn counts_from(&self, record: &Record, waits: bool) -> Option<Moment> {
         let source = self.source_of(record)?;
         let completion = self.completion_after(source, record.spot).filter(|_| waits);
-        // A book that was closed before then has only a thief's endings.
-        if self.is_firms(source)
-            && (completion != Some(NEVER) || self.sources[source].intakes.is_empty())
-        {
-            return Some((
-                record.head.is_none(),
-                completion.or(record.snapshot)?,
-                completion.and(Some(u64::MAX)),
-            ));
+        let own = completion.or(record.snapshot).filter(|_| self.is_firms(source));
+        let own =
+            own.map(|snapshot| (record.head.is_none(), snapshot, completion.and(Some(u64::MAX))));
+        // A book that was closed before then has only a thief's endings, which count from its adoption.
+        if own.is_some() && completion != Some(NEVER) {
+            return own;
         }
         let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
         let mut unseen = vec![(source, record.spot.snapshot)];
@@ -171,7 +168,7 @@ impl<R: Rows> Engine<R> {
                 }
             }
         }
-        moments.into_iter().min()
+        moments.into_iter().min().or(own)
     }
 
     /// The snapshot in which the book's adoptions were complete, if that was after this link. Its own

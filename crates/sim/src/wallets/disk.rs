@@ -32,6 +32,8 @@ pub struct Disk {
     pub unsynced_gaps: Gaps,
     /// The ids that it has called saved by a thief's copy, while their first ending was in a gap.
     pub has_believed_copy: BTreeSet<String>,
+    /// The ids whose order a wallet has had while it used this disk.
+    pub ordered: BTreeSet<String>,
     /// See [`super::World::is_misled_from_the_start`].
     pub was_misled: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.

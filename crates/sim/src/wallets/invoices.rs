@@ -351,21 +351,12 @@ impl World {
                     .or(invoice.ended_ms);
                 let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
                 // Only the caller's own order shows that its payee has the money.
-                let has_order = || {
-                    request.action.order().is_some()
-                        || self.wallets[wallet].is_command
-                        || disk.borrow().taken.contains(id)
-                        || order_log::read::<Task>(&disk.borrow().orders)
-                            .tasks
-                            .iter()
-                            .any(|it| it.id == *id)
-                        || disk.borrow().inherited.contains(id)
-                };
+                let has_order = disk.borrow().ordered.contains(id);
                 let is_as_ordered =
                     report.order.as_ref().is_some_and(|it| it.output == invoice.orders[0].output);
                 let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
                     && is_as_ordered
-                    && ((is_hidden && has_order()) || disk.borrow().has_believed_copy.contains(id));
+                    && ((is_hidden && has_order) || disk.borrow().has_believed_copy.contains(id));
                 disk.borrow_mut().has_believed_copy.extend(passes_for_own.then(|| id.clone()));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {

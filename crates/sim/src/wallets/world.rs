@@ -308,6 +308,10 @@ impl World {
         let may_have_forgotten = disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
         let tasks = order_log::read::<Task>(&disk.0.borrow().orders).tasks;
         disk.0.borrow_mut().orders = order_log::commit(head, 0, &tasks);
+        disk.0
+            .borrow_mut()
+            .ordered
+            .extend(tasks.iter().filter(|it| it.order.is_some()).map(|it| it.id.clone()));
         // A command has no file of orders.
         let tasks = if role == Role::Command { Vec::new() } else { tasks };
         // The shell does not start unless the file lists the address of each pending order.
@@ -428,6 +432,12 @@ impl World {
 
     fn note_request(&mut self, wallet: usize, request: &Request) {
         self.wallets[wallet].ids.insert(IdHash::of(&request.id), request.id.clone());
+        self.wallets[wallet]
+            .disk
+            .0
+            .borrow_mut()
+            .ordered
+            .extend(request.action.order().map(|_| request.id.clone()));
         self.invoices.note_request(request, &self.head);
     }
 

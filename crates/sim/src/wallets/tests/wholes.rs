@@ -98,8 +98,10 @@ fn a_batch_with_mixed_dates_does_not_half_fail_before_the_partner_gets_it_with_n
 #[test]
 fn a_rest_takes_no_money_that_is_kept_for_another_batch() {
     let story = |seed| {
-        let mut world = crowded(seed)?;
-        make_withdrawal(&mut world, WAGES[0], 900, true);
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice(WAGES[0], 900);
+        world.invoices.all.get_mut(WAGES[0]).unwrap().created_at_ms = Some(world.wall_ms() + 4000);
         world.request_whole(0, vec![world.order_for(0, WAGES[0], MAIN)])?;
         world.wait(1)?;
         world.invoice("bonus", 800);
