@@ -365,7 +365,9 @@ paths:
               properties:
                 orders: { type: object, maxProperties: 500, additionalProperties: { type: string }, description: Each id with the hash of its order. }
       responses:
-        "200": { description: An alias for each token, content: { application/json: {} } }
+        "200":
+          description: For each of those orders, an alias of each token
+          content: { application/json: { schema: { type: object, required: [tokens], properties: { tokens: { type: object, additionalProperties: { type: array } } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
