@@ -25,7 +25,7 @@ A store that dropped a posting would make a member deny a saved transfer, and a 
 ## What it costs
 
 - An id that is not in the local index needs the store. Until now only a hit did. A verdict therefore asks the store only if the disk's answer is `not_here_yet` or `input_missing`.
-- Peers cannot stand in for shelved rounds while the store is merely away, because no table is at hand to tie their offers to. They can once it has lost them.
+- Peers cannot stand in for shelved rounds while the store is merely away, because no table is at hand to tie their offers to. They can once it has lost them. Meanwhile [their receipts](../bugs/peers-cannot-stand-in-for-a-volume.md) answer for saved ids.
 - One damaged page condemns its whole volume, whose rounds are then `not_here_yet` until their parts are indexed again.
 - Each node of a group has its own volumes, so that none deletes what a mate relies on.
 

@@ -110,6 +110,17 @@ fn card(folder: &Path, prefix: &str, address: &str) -> PathBuf {
     folder.join(format!("{prefix}card.json"))
 }
 
+pub async fn replace_keys_of_member_1(net: &Net) {
+    let folder = net.folder(member(1));
+    let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
+    let approve = propose(net, "next.json", &format!("--card {}", card.display()));
+    let next_keys = "next_head_key = \"new-head.key\"\nnext_fuel_key = \"new-fuel.key\"\n";
+    edit_settings(net, 1, |settings| format!("{next_keys}{settings}"));
+    fuel(net, &folder.join("new-fuel.key")).await;
+    at(net, 1, &approve).unwrap();
+    finish(net, &approve, 0, 1).await;
+}
+
 fn edit_settings(net: &Net, index: usize, edit: impl Fn(String) -> String) {
     for machine in net.plan().machines(member(index)) {
         let path = net.machine_folder(machine.machine_id()).join("node.toml");

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Standing;
 use headwater_format::{
     Beat, Certificate, Chunk, Hash, Header, HeaderRef, HeaderSignature, Parcel, PartSignature,
-    Seal, Signature,
+    Receipt, Seal, Signature, TransferId,
 };
 pub(crate) use headwater_step::MAX_LISTED_CERTIFICATES;
 pub use headwater_step::{Announced, Offence, Slice};
@@ -174,6 +174,10 @@ pub enum Fetch {
     },
     /// Which rounds its history has. Only mates ask for it.
     Held,
+    /// Only a member that votes asks for it, or gives it.
+    Receipt {
+        id: TransferId,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -195,6 +199,7 @@ pub enum Found {
     Held(Vec<Range<u64>>),
     /// Another of these, as a zstd frame.
     Packed(Vec<u8>),
+    Receipt(Box<Receipt>),
 }
 
 /// The headers that lead from a round to a later certificate.

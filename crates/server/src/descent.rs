@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use headwater_api::{Condition, ErrorCode};
 use headwater_format::{Ancestor, Descent, HeaderProof, Manifest};
-use headwater_store::HistoryError;
 
 use crate::app::App;
 use crate::problem::{Problem, Result};
@@ -27,14 +26,7 @@ impl App {
 
     pub async fn ancestors(&self, from: u64, to: u64) -> Result<Vec<Ancestor>> {
         let saved = self.saved();
-        self.read_history(move |db| {
-            let header = |number| match number > saved {
-                true => db.header(number)?.ok_or(HistoryError::NotHereYet),
-                false => db.saved_header(number),
-            };
-            Ancestor::path((from, to), header).collect()
-        })
-        .await
+        self.read_history(move |db| db.ancestors(from, to, saved)).await
     }
 
     pub async fn add_descent(&self, proof: &mut HeaderProof) -> Result<()> {

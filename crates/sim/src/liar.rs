@@ -494,6 +494,7 @@ impl World {
             | Found::Packed(_)
             | Found::Skipped { .. }
             | Found::Held(_)
+            | Found::Receipt(_)
             | Found::Nothing => {}
         }
         Some(found)

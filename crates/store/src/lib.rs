@@ -47,8 +47,8 @@ pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Balances, Caller, Download, ERRANDS_AT_ONCE, Errand, FalseRound, Filled, HistoryError,
-    MOST_UNCERTIFIED, OFFER_BYTES, Objects, Offer, PartName, Share, Thinning, Trust, VolumeConfig,
-    VolumeName, check_excerpts, check_rounds, decode_part, encode_part,
+    MOST_UNCERTIFIED, MOST_WANTED_RECEIPTS, OFFER_BYTES, Objects, Offer, PartName, Share, Thinning,
+    Trust, VolumeConfig, VolumeName, check_excerpts, check_rounds, decode_part, encode_part,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};

@@ -4,8 +4,9 @@ use std::{io, sync::Arc};
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    AccountProof, AccountReceipt, Answer, Body, Certificate, Flaw, Hash, Header, HeaderProof, Hold,
-    Invalid, Receipt, Refusal, Rejection, Snapshots, Transfer, TransferId, Venue, check_shape,
+    AccountProof, AccountReceipt, Ancestor, Answer, Body, Certificate, Flaw, Hash, Header,
+    HeaderProof, Hold, Invalid, Receipt, Refusal, Rejection, Snapshots, Transfer, TransferId,
+    Venue, check_shape,
 };
 use headwater_mutants::mutant;
 
@@ -70,9 +71,13 @@ impl Database {
             *answer != Answer::Refused(Refusal::NotHereYet)
                 && *answer != Answer::for_invalid(Invalid::InputMissing)
         };
-        self.search(at, |search| {
+        let answer = self.search(at, |search| {
             search.nearest_first(|| self.judge(search, id, body, skipped, at), is_enough)
-        })
+        })?;
+        let receipted =
+            (answer == Answer::Refused(Refusal::NotHereYet)).then(|| self.receipted(id));
+        let snapshot = receipted.flatten().filter(|it| *it <= at.saved);
+        Ok(snapshot.map_or(answer, |snapshot| Answer::Saved { snapshot }))
     }
 
     fn judge(
@@ -204,6 +209,15 @@ impl Database {
             |it: &SavedUpTo| AccountReceipt::assemble(proof, snapshot, it.lasting(holds, at), it);
         let receipt = self.prove(snapshot, at, assemble)?;
         Ok(receipt.filter(|it| snapshot == 0 || shows_saved(&it.snapshot, &it.holds, at)))
+    }
+
+    /// The way down from one certified header to an earlier one.
+    pub fn ancestors(&self, from: u64, to: u64, saved: u64) -> Result<Vec<Ancestor>, HistoryError> {
+        let header = |number| match number > saved {
+            true => self.header(number)?.ok_or(HistoryError::NotHereYet),
+            false => self.saved_header(number),
+        };
+        Ancestor::path((from, to), header).collect()
     }
 
     /// None if history lacks something that `assemble` asks for.

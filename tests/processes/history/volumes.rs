@@ -1,6 +1,6 @@
 //! An index that has moved to the object store.
 
-use headwater_format::Refusal;
+use headwater_format::{Refusal, TransferId};
 
 use super::*;
 
@@ -38,20 +38,24 @@ async fn a_new_disk_answers_from_a_volume_and_fills_in_its_peer_from_it() {
 async fn no_answer_is_wrong_while_a_volume_is_away_or_damaged() {
     let mut pair = Pair::start(store_in).await;
     pair.assert_restored_by_a_volume().await;
+    pair.assert_remembers(1).await;
     let mount = stores::unmount(&pair.net);
     pair.restart();
     pair.net.wait_until_all_saving().await.unwrap();
     let (client, transfer) = (pair.net.client(member(0)).unwrap(), &pair.first.0);
-    let not_here_yet = Answer::Refused(Refusal::NotHereYet);
+    // The peer's receipt stands in for the store.
+    let saved = Answer::Saved { snapshot: pair.first.1 };
     let ask = || async {
         let resent = client.submit(&encode(transfer), Duration::from_secs(10)).await?;
         let answers = [resent, client.lookup(transfer.id()).await?];
         let is_wrong = |it| matches!(it, Answer::Rejected(_) | Answer::Unknown | Answer::Forgotten);
         assert!(!answers.into_iter().any(is_wrong), "{answers:?}");
-        ensure!(answers == [not_here_yet; 2], "{answers:?}");
+        ensure!(answers == [saved; 2], "{answers:?}");
         Ok(())
     };
     wait_for(Some(pair.net.member(member(0))), ask).await.unwrap();
+    let stranger = client.lookup(TransferId([8; 32])).await.unwrap();
+    assert_eq!(stranger, Answer::Refused(Refusal::NotHereYet));
 
     pair.net.member(member(0)).kill();
     mount();
@@ -64,6 +68,23 @@ async fn no_answer_is_wrong_while_a_volume_is_away_or_damaged() {
     pair.net.member(member(0)).start().unwrap();
     pair.assert_remembers(0).await;
     assert_eq!(client.status().await.unwrap().member.history_from, 1);
+}
+
+#[tokio::test]
+async fn a_peer_stands_in_for_a_volume_from_before_a_change_of_keys() {
+    let mut pair = Pair::start(store_in).await;
+    pair.assert_restored_by_a_volume().await;
+    pair.assert_remembers(1).await;
+    crate::amending::replace_keys_of_member_1(&pair.net).await;
+    drop(stores::unmount(&pair.net));
+    pair.restart();
+    let (client, (transfer, snapshot)) = (pair.net.client(member(0)).unwrap(), &pair.first);
+    let ask = || async {
+        let answer = client.lookup(transfer.id()).await?;
+        ensure!(answer == Answer::Saved { snapshot: *snapshot }, "{answer:?}");
+        Ok(())
+    };
+    wait_for(Some(pair.net.member(member(0))), ask).await.unwrap();
 }
 
 #[tokio::test]

@@ -50,6 +50,7 @@ pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Res
     match asked {
         Fetch::Rounds { from } => find_rounds(&Rounds { db, unwritten }, from, false).map(packed),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
+        Fetch::Receipt { .. } => Ok(Found::Nothing),
         Fetch::Held => Ok(Found::Held(db.held_history())),
         Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
             Some((file, transfers)) => Found::Skipped { file, transfers },

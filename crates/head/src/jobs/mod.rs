@@ -21,10 +21,12 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
+use headwater_format::{
+    Answer, CheckpointRef, Claim, Hash, Hold, Manifest, Receipt, TransferId, invalid_claims,
+};
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
-use headwater_store::{Chosen, Database, Horizon, SkippedTransfer};
+use headwater_store::{Caller, Chosen, Database, Horizon, SkippedTransfer};
 
 use self::checkpoint::Downloaded;
 use self::fetch::VerifiedRound;
@@ -125,6 +127,16 @@ pub(crate) enum Task {
         asked: Fetch,
         unwritten: Unwritten,
     },
+    ServeReceipt {
+        peer: usize,
+        link: LinkId,
+        id: TransferId,
+        holds: Vec<Hold>,
+    },
+    TakeReceipt {
+        manifest: Arc<Manifest>,
+        receipt: Box<Receipt>,
+    },
     VerifyRounds {
         manifest: Arc<Manifest>,
         rounds: Vec<FetchedRound>,
@@ -190,12 +202,14 @@ pub(crate) enum Finished {
     Verdicts {
         asker: Asker,
         verdicts: Vec<(Question, Answer)>,
+        wanted_receipts: Vec<TransferId>,
     },
     Lookup {
         read: u64,
         found: io::Result<LookupResult>,
         /// The object store may be about to give what it lacked.
         awaits_store: bool,
+        wanted_receipts: Vec<TransferId>,
     },
     /// Whether the certified chain has that header, if the disk can tell.
     HeaderCompared {
@@ -218,6 +232,7 @@ pub(crate) enum Finished {
     Upkeep(io::Result<Upkeep>),
     Mended(Mended),
     Filled(FillProgress),
+    ReceiptTaken,
     /// The mate's file that this node now has all of.
     SkippedFiled(io::Result<(LinkId, u32)>),
 }
@@ -276,7 +291,11 @@ impl Job {
             | Task::Mend { .. }
             | Task::Upkeep { .. } => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
-            Task::Serve { .. } | Task::Fill(_) | Task::FileSkipped { .. } => JobKind::PeerDisk,
+            Task::Serve { .. }
+            | Task::ServeReceipt { .. }
+            | Task::TakeReceipt { .. }
+            | Task::Fill(_)
+            | Task::FileSkipped { .. } => JobKind::PeerDisk,
         }
     }
 
@@ -306,12 +325,17 @@ impl Job {
             Task::Judge { asker, questions, at } => {
                 let answers: Vec<_> = questions.iter().map(|it| it.judge(db, at)).collect();
                 let verdicts = questions.into_iter().zip(answers).collect();
-                Finished::Verdicts { asker, verdicts }
+                Finished::Verdicts { asker, verdicts, wanted_receipts: db.wanted_receipts() }
             }
             Task::Lookup { read, lookup } => {
                 let (ended, found) = (db.downloads_ended(), lookup.run(db));
                 let awaits_store = db.is_downloading() || db.downloads_ended() != ended;
-                Finished::Lookup { read, found, awaits_store }
+                Finished::Lookup {
+                    read,
+                    found,
+                    awaits_store,
+                    wanted_receipts: db.wanted_receipts(),
+                }
             }
             Task::Load {
                 manifest,
@@ -335,6 +359,16 @@ impl Job {
                 Finished::Loaded(
                     loaded.map(|it| Box::new(it.with_chosen(chosen, through, settled))),
                 )
+            }
+            Task::ServeReceipt { peer, link, id, holds } => {
+                let receipt = db.for_caller(Caller::PEERS).receipt_for_peer(id, holds);
+                let found =
+                    receipt.map(|it| it.map(Box::new).map_or(Found::Nothing, Found::Receipt));
+                Finished::Served { peer: Some(peer), link, asked: Fetch::Receipt { id }, found }
+            }
+            Task::TakeReceipt { manifest, receipt } => {
+                db.take_receipt(&manifest, &receipt);
+                Finished::ReceiptTaken
             }
             Task::Serve { peer, link, asked, unwritten } => {
                 Finished::Served { peer, link, asked, found: fetch::find(db, unwritten, asked) }

@@ -38,12 +38,22 @@ impl Serving {
         asked: Fetch,
         out: &mut Outbox,
     ) -> Result<(), Offence> {
+        self.run(peer, Task::Serve { peer, link, asked, unwritten: out.stuck_rounds() }, out)
+    }
+
+    /// The task's result must go to [`Self::on_served`].
+    pub fn run(
+        &mut self,
+        peer: Option<usize>,
+        task: Task,
+        out: &mut Outbox,
+    ) -> Result<(), Offence> {
         let running = self.running.entry(peer).or_default();
         if *running >= MAX_RUNNING_FETCHES {
             return Err("it asked for too much history at once");
         }
         *running += 1;
-        out.run(Task::Serve { peer, link, asked, unwritten: out.stuck_rounds() });
+        out.run(task);
         Ok(())
     }
 

@@ -52,7 +52,9 @@ pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
 pub(crate) use run::{Run, RunWriter, run_id};
 pub use share::Share;
-pub use volumes::{Caller, ERRANDS_AT_ONCE, Errand, Objects, VolumeConfig, VolumeName};
+pub use volumes::{
+    Caller, ERRANDS_AT_ONCE, Errand, MOST_WANTED_RECEIPTS, Objects, VolumeConfig, VolumeName,
+};
 pub use write::{MOST_UNCERTIFIED, Thinning};
 
 use crate::{Disk, Horizon, files};

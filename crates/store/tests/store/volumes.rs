@@ -430,21 +430,24 @@ fn rounds_that_a_new_disk_has_indexed_again_make_no_kept_balance_zero() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: peers cannot stand in for a volume")]
 fn peers_stand_in_for_a_volume_while_the_store_is_away() {
     let rig = Rig::new();
     rig.bucket.calls_left.store(0, Relaxed);
     let (transfer, snapshot) = &rig.peer.paid[0];
-    for _ in 0..10 {
-        rig.peer.answer(rig.db(), transfer);
-        rig.serve();
-        fill(&rig.peer.head.db, rig.db());
+    let stranger = by_alice(pay(&[EntryId([8; 32])], 1, BOB));
+    let ask = || [transfer, &stranger].map(|it| rig.peer.answer(rig.db(), it));
+    assert_eq!((ask(), rig.db().wanted_receipts()), ([NOT_HERE_YET; 2], vec![]));
+    rig.serve();
+    assert_eq!(ask(), [NOT_HERE_YET; 2]);
+    assert_eq!(rig.db().wanted_receipts(), [transfer.id(), stranger.id()]);
+
+    rig.peer.head.db.note_saved(saved(ROUNDS));
+    let receipt = rig.peer.head.db.receipt_for_peer(transfer.id(), Vec::new()).unwrap().unwrap();
+    let forged = Receipt { id: stranger.id(), transfer: None, ..receipt.clone() };
+    for it in [forged, receipt] {
+        rig.db().take_receipt(&MANIFEST, &it);
     }
-    assert_eq!(
-        rig.peer.answer(rig.db(), transfer),
-        Answer::Saved { snapshot: *snapshot },
-        "known issue: peers cannot stand in for a volume"
-    );
+    assert_eq!(ask(), [Answer::Saved { snapshot: *snapshot }, NOT_HERE_YET]);
 }
 
 #[test]

@@ -47,17 +47,19 @@ pub struct Errands {
     /// By a volume's id and a hash.
     answers: LruCache<(u64, u64), Vec<Answer>>,
     pub failures: u64,
+    pub has_last_failed: bool,
 }
 
 impl Default for Errands {
     fn default() -> Self {
-        let (running, awaited, failures) = Default::default();
+        let (running, awaited, failures, has_last_failed) = Default::default();
         Self {
             wanted: Turns::new(MOST_WAITING),
             running,
             awaited,
             answers: LruCache::unbounded(),
             failures,
+            has_last_failed,
         }
     }
 }
@@ -196,6 +198,7 @@ impl Database {
         let mut remote = self.history().remote.lock();
         remote.errands.awaited.remove(&(errand.volume.label.name.id, errand.question));
         remote.errands.failures += u64::from(done.is_err());
+        remote.errands.has_last_failed = done.is_err();
         remote.errands.running -= 1;
         remote.wake();
         remote.note_ended();

@@ -9,6 +9,7 @@ mod errands;
 mod label;
 mod making;
 mod pages;
+mod receipts;
 mod tending;
 mod turns;
 
@@ -23,6 +24,7 @@ pub(super) use errands::Errands;
 pub use errands::{ERRANDS_AT_ONCE, Errand};
 pub(super) use label::Volume;
 pub use label::VolumeName;
+pub use receipts::MOST_WANTED_RECEIPTS;
 pub use turns::Caller;
 
 use super::chores::step_next;
@@ -55,6 +57,7 @@ pub(super) struct Volumes {
     /// Oldest first. After a restore, some may overlap.
     all: Mutex<Vec<Arc<Volume>>>,
     pages: Arc<pages::Cache>,
+    receipts: Mutex<receipts::Receipts>,
     /// By tier.
     making: Mutex<BTreeMap<u32, making::Making>>,
     /// The rounds of parts and volumes that a step could not read. They wait until all else is made.

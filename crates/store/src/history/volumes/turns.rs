@@ -8,6 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Caller(pub u64);
 
+impl Caller {
+    pub const PEERS: Self = Self(1);
+}
+
 pub struct Turns<T> {
     /// None is empty.
     lines: VecDeque<(Caller, VecDeque<T>)>,
