@@ -95,7 +95,10 @@ fn from_data(
         store.set_checkpoint_aside(checkpoint.number)?;
     }
     let load = |through| load_state(&store, &facts, manifest, rand::random(), through);
-    let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
+    // A checkpoint is only ever written for a certified round.
+    let checkpoints = store.checkpoints().into_iter().map(|it| it.number);
+    let certified = checkpoints.filter(|it| *it <= last.number).chain(store.certified()).max();
+    let (mut state, certified) = (load(last.number), certified.unwrap_or(0));
     // A round with no certificate here may be a version that the head gave up.
     if state.header() != last && state.header().number > certified {
         drop(state);
@@ -135,8 +138,9 @@ fn run_archive(
 ) -> Result<Reached> {
     let next = pages.header().number + 1;
     if next <= last.number
-        && archive.snapshots().is_none_or(|all| *all.start() > next)
-        && let Some(stored) = stored_checkpoint::newest_in(archive.folder(), manifest, last.number)?
+        && archive.unbroken_from(last.number).is_none_or(|first| first > next)
+        && let Some(stored) =
+            stored_checkpoint::newest_in(archive.folders(), manifest, last.number)?
     {
         (pages, unproven) = (Pages::from(stored.state), Some(stored.name));
     }

@@ -1,6 +1,7 @@
 //! Reads the checkpoint that an object store has in place of its expired parts.
 
-use std::{fs, io, path::Path};
+use std::path::{Path, PathBuf};
+use std::{cmp::Reverse, fs, io};
 
 use anyhow::{Context, Result};
 use headwater_format::{CheckpointRef, Manifest};
@@ -16,15 +17,20 @@ pub struct Stored {
 }
 
 /// The newest one up to snapshot `last`. None if the archive has none.
-pub fn newest_in(archive: &Path, manifest: &Manifest, last: u64) -> Result<Option<Stored>> {
-    let folder = archive.join(CHECKPOINTS_FOLDER);
-    if !folder.try_exists()? {
-        return Ok(None);
+pub fn newest_in(archive: &[PathBuf], manifest: &Manifest, last: u64) -> Result<Option<Stored>> {
+    let mut lists = Vec::new();
+    for folder in archive.iter().map(|it| it.join(CHECKPOINTS_FOLDER)) {
+        if folder.try_exists()? {
+            let entries = fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>()?;
+            let objects =
+                entries.iter().filter_map(|it| CheckpointObject::parse(it.file_name().to_str()?));
+            let usable = objects.filter(|it| it.piece.is_none() && it.number <= last);
+            lists.extend(usable.map(|it| (it.number, folder.clone())));
+        }
     }
-    let entries = fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>()?;
-    let objects = entries.iter().filter_map(|it| CheckpointObject::parse(it.file_name().to_str()?));
-    let newest = objects.filter(|it| it.piece.is_none() && it.number <= last).max();
-    let Some(CheckpointObject { number, .. }) = newest else { return Ok(None) };
+    let Some((number, folder)) = lists.into_iter().min_by_key(|it| Reverse(it.0)) else {
+        return Ok(None);
+    };
     restore(&folder, manifest, number).map(Some).with_context(|| format!("checkpoint {number}"))
 }
 

@@ -19,9 +19,11 @@ const OLD_MAGIC: &[u8] = b"headwater-rounds-1\n";
 
 pub struct Archive {
     folder: PathBuf,
+    /// That one, and any others that it reads.
+    folders: Vec<PathBuf>,
     manifest: Manifest,
-    /// Each one's rounds and name. They rise with no gaps, and may overlap.
-    files: Vec<(Range<u64>, String)>,
+    /// Each one's rounds and path. They rise, and may overlap.
+    files: Vec<(Range<u64>, PathBuf)>,
     /// The newest round with a certificate. Nothing vouches for later ones.
     last: Option<u64>,
     /// Files may have later rounds, but the head never had them.
@@ -33,7 +35,8 @@ impl Archive {
         Self::open_with(folder, false)
     }
 
-    /// Leaves out all files before its last gap, for a reader that has another way to their state.
+    /// For a reader that has another way to the state after a gap. In an object store, it also
+    /// reads the other folders of the same member.
     pub fn open_after_gaps(folder: &Path) -> Result<Self> {
         Self::open_with(folder, true)
     }
@@ -43,24 +46,20 @@ impl Archive {
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
         let (settled, mut found) = (read_settlement(folder, &manifest)?, Vec::new());
-        for name in names_in(folder)? {
-            // An object store has its later parts in numbered subfolders.
-            if name.parse::<u64>().is_ok() && folder.join(&name).metadata()?.is_dir() {
-                let nested = |file: String| Some((rounds_of(&file)?, format!("{name}/{file}")));
-                found.extend(names_in(&folder.join(&name))?.into_iter().filter_map(nested));
-            }
-            found.extend(rounds_of(&name).map(|rounds| (rounds, name)));
+        let mut folders = vec![folder.to_owned()];
+        if skips_gaps {
+            folders.extend(others_of_member(folder, &manifest)?);
+        }
+        for folder in &folders {
+            found.extend(files_in(folder)?);
         }
         found.retain(|(rounds, _)| settled.as_ref().is_none_or(|it| rounds.start <= it.number()));
         found.sort_by_key(|(rounds, _)| (rounds.start, rounds.end));
-        let (mut files, mut twins) = (Vec::<(Range<u64>, String)>::new(), Vec::new());
+        let (mut files, mut twins) = (Vec::<(Range<u64>, PathBuf)>::new(), Vec::new());
         for (rounds, file) in found {
-            if skips_gaps && files.last().is_some_and(|(before, _)| before.end < rounds.start) {
-                files.clear();
-            }
             let end = files.last().map_or(rounds.start, |(before, _)| before.end);
             ensure!(
-                rounds.start <= end,
+                skips_gaps || rounds.start <= end,
                 "in {name}, a file that ends at snapshot {} is followed by one that starts at {}: \
                  restore what is missing",
                 end - 1,
@@ -73,7 +72,8 @@ impl Archive {
                 twins.push((rounds, file));
             }
         }
-        let mut archive = Self { folder: folder.into(), manifest, files, last: None, settled };
+        let mut archive =
+            Self { folder: folder.into(), folders, manifest, files, last: None, settled };
         // A member writes its last part anew if the final round came with no certificate.
         for twin in twins {
             if let Found::Is(rounds) = Found::of(archive.read(&twin))?
@@ -103,6 +103,17 @@ impl Archive {
 
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    pub fn folders(&self) -> &[PathBuf] {
+        &self.folders
+    }
+
+    /// The first round after the last gap below `last`.
+    pub fn unbroken_from(&self, last: u64) -> Option<u64> {
+        let files = &self.files[..self.files.partition_point(|(it, _)| it.start <= last)];
+        let mut stretches = files.chunk_by(|(before, _), (after, _)| after.start <= before.end);
+        stretches.next_back().map(|files| files[0].0.start)
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -166,8 +177,9 @@ impl Archive {
     /// certificate.
     pub(crate) fn append(&mut self, rounds: &[AppliedRound]) -> Result<()> {
         let (name, bytes) = encode_part(rounds)?;
-        write_new(&self.folder.join(name.to_string()), bytes, Readers::OwnerOnly)?;
-        self.files.push((name.rounds(), name.to_string()));
+        let path = self.folder.join(name.to_string());
+        write_new(&path, bytes, Readers::OwnerOnly)?;
+        self.files.push((name.rounds(), path));
         self.last = Some(name.rounds().end - 1);
         Ok(())
     }
@@ -185,11 +197,10 @@ impl Archive {
         Self::open(&self.folder).map(|settled| *self = settled)
     }
 
-    fn read(&self, (numbers, name): &(Range<u64>, String)) -> Result<Vec<AppliedRound>> {
-        let path = self.folder.join(name);
-        let bytes = std::fs::read(&path);
+    fn read(&self, (numbers, path): &(Range<u64>, PathBuf)) -> Result<Vec<AppliedRound>> {
+        let bytes = std::fs::read(path);
         let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
-        let rounds = match name.ends_with(OLD_SUFFIX) {
+        let rounds = match path.to_string_lossy().ends_with(OLD_SUFFIX) {
             true => unpack_old(&bytes),
             false => decode_part(&bytes).map(|(_, rounds)| rounds).map_err(Into::into),
         };
@@ -214,6 +225,32 @@ impl Archive {
         }
         Ok(rounds)
     }
+}
+
+/// A group writes to `member-N`, and each of its nodes with a limit on age to `member-N-NAME`.
+fn others_of_member(folder: &Path, manifest: &Manifest) -> Result<Vec<PathBuf>> {
+    let folder = folder.canonicalize()?;
+    let member_of = |name: &str| Some(name.strip_prefix("member-")?.split('-').next()?.to_owned());
+    let member = folder.file_name().and_then(|name| member_of(name.to_str()?));
+    let head = folder.parent().filter(|it| it.ends_with(manifest.head_id().to_string()));
+    let Some(head) = head.filter(|_| member.is_some()) else { return Ok(Vec::new()) };
+    let names = names_in(head)?.into_iter().filter(|name| member_of(name) == member);
+    Ok(names.map(|name| head.join(name)).filter(|it| *it != folder && it.is_dir()).collect())
+}
+
+/// Each one's rounds and path.
+fn files_in(folder: &Path) -> Result<Vec<(Range<u64>, PathBuf)>> {
+    let mut found = Vec::new();
+    for name in names_in(folder)? {
+        let path = folder.join(&name);
+        // An object store has its later parts in numbered subfolders.
+        if name.parse::<u64>().is_ok() && path.metadata()?.is_dir() {
+            let nested = |file: String| Some((rounds_of(&file)?, path.join(file)));
+            found.extend(names_in(&path)?.into_iter().filter_map(nested));
+        }
+        found.extend(rounds_of(&name).map(|rounds| (rounds, path)));
+    }
+    Ok(found)
 }
 
 fn names_in(folder: &Path) -> Result<Vec<String>> {

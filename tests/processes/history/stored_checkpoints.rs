@@ -145,3 +145,54 @@ async fn a_data_folder_cannot_forge_the_final_state() {
     drop((log, db));
     assert!(!matches!(is_true(), Ok(false)), "it takes a forged checkpoint");
 }
+
+#[tokio::test]
+async fn a_folder_with_a_limit_on_age_gives_the_final_state_after_an_old_kit_has_won() {
+    let mut pair = Pair::start(|_| "[history]\nkeep_days = 1e-8\n".into()).await;
+    pair.outgrow_the_logs().await;
+    pair.trade_until(|pair| !pair.has_first(0, ".part")).await;
+    let file = pair.net.folder(member(0)).join("node.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("1e-8", "30")).unwrap();
+    pair.restart();
+    pair.net.wait_until_all_saving().await.unwrap();
+    pair.trade(50).await;
+    let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    let log_folder = pair.net.data_folder(member(0));
+    let logs = || files_in(&log_folder, "").into_iter().filter(|it| name(it).starts_with("log-"));
+    let newest = logs().max();
+    pair.trade_until(|_| logs().min() > newest).await;
+    stores::exit_on(&pair.net, &old);
+    pair.restart();
+    pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    pair.net.member(member(0)).stop().await.unwrap();
+
+    let (manifest, data) = (&pair.net.plan().manifests[0], pair.net.data_folder(member(0)));
+    // With the limit lifted, its peer may have sent the first part again.
+    let parts = files_in(&data.join("history"), ".part").into_iter();
+    parts.filter(|it| starts_at_1(it)).try_for_each(fs::remove_file).unwrap();
+    let head = pair.net.ledger_client().head(manifest.head_id()).await.unwrap().unwrap();
+    let last = &head.certificate.header;
+    assert_eq!(final_state(manifest, last, Some(&data), None).unwrap().header(), last);
+}
+
+#[tokio::test]
+async fn a_store_gives_the_final_state_from_a_groups_several_folders_and_below_a_gap() {
+    let mut pair = Pair::start(store_in).await;
+    let shared = stored_folder(&pair.net);
+    pair.trade_until(|_| files_in(&shared, ".part").len() > 5).await;
+    pair.net.member(member(0)).kill();
+    let mut parts = files_in(&shared, ".part");
+    parts.sort();
+    let third = headwater_store::decode_part(&fs::read(&parts[2]).unwrap()).unwrap().1;
+    let last = &third.iter().find(|it| it.certificate.is_some()).unwrap().header;
+    let own = shared.with_file_name("member-0-a");
+    fs::create_dir(&own).unwrap();
+    fs::copy(shared.join("manifest.json"), own.join("manifest.json")).unwrap();
+    fs::remove_file(parts.remove(3)).unwrap();
+    parts[1..].iter().try_for_each(|it| fs::rename(it, own.join(name(it)))).unwrap();
+    for folder in [own, shared] {
+        let archive = Archive::open_after_gaps(&folder).unwrap();
+        let state = final_state(&pair.net.plan().manifests[0], last, None, Some(&archive));
+        assert_eq!(state.unwrap().header(), last);
+    }
+}

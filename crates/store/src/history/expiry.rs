@@ -88,6 +88,8 @@ impl Database {
         let has_passed = last < self.expired_before();
         let oldest_kept = history.oldest_kept(now_ms, keep_ms, last);
         let needed = self.final_state_needs_from().unwrap_or(if has_passed { 0 } else { u64::MAX });
+        self.note_limit(oldest_kept.unwrap_or(0));
+        let needed = needed.min(self.store_needs_from().unwrap_or(u64::MAX));
         history.holdings.lock().revive_from(needed);
         let first = oldest_kept.map_or(0, |first| needed.min(first));
         history.holdings.lock().expire_before(first);
@@ -99,6 +101,17 @@ impl Database {
         if !runs.is_empty() {
             history.replace_runs(&runs, None);
         }
+    }
+
+    /// The first part that a settlement may need, and that the object store lacks. Nothing uploads
+    /// or mends an expired part, so this one must not expire.
+    fn store_needs_from(&self) -> Option<u64> {
+        let (history, base) = (self.history(), self.base());
+        history.remote.lock().has_store().then_some(())?;
+        let is_needed = |part: &PartName| part.rounds().end > base + 1;
+        let lost = history.lost.lock().iter().copied().find(is_needed);
+        let unstored = history.holdings.lock().unstored().find(is_needed);
+        lost.into_iter().chain(unstored).map(|part| part.rounds().start).min()
     }
 
     /// Parts that end before this round are past the operator's limit.

@@ -266,6 +266,19 @@ impl Holdings {
         released.map(|(part, _)| part).collect()
     }
 
+    /// Those in the object store, each with whether it has left the disk.
+    pub fn stored_and_held_back(&self) -> impl Iterator<Item = (PartName, bool)> + '_ {
+        let stored = self.held_back.iter().filter(|(_, (_, is_stored))| *is_stored);
+        stored.map(|(part, (is_local, _))| (*part, !is_local))
+    }
+
+    /// Also those that have expired, oldest first.
+    pub fn unstored(&self) -> impl Iterator<Item = PartName> + '_ {
+        let expired = self.held_back.iter().filter(|(_, (_, is_stored))| !is_stored);
+        let others = self.local.names.iter().filter(|part| !self.stored.has(**part));
+        expired.map(|(part, _)| part).chain(others).copied()
+    }
+
     pub fn held_back_bytes(&self) -> u64 {
         self.held_back.iter().filter(|(_, (is_local, _))| *is_local).map(|(it, _)| it.bytes()).sum()
     }

@@ -14,6 +14,8 @@ pub struct LedgerHeader {
     awaited: Option<u64>,
     /// A checkpoint that stays while the object store gets it.
     uploading: Option<u64>,
+    /// Earlier rounds are past the limit on age, whether or not they have expired.
+    limit: u64,
 }
 
 impl Database {
@@ -23,10 +25,16 @@ impl Database {
         known.awaited.take_if(|awaited| *awaited <= number);
     }
 
+    pub(super) fn note_limit(&self, first: u64) {
+        self.history().ledger_header.lock().limit = first;
+    }
+
     /// The header that the ledger must get, or a later one, because history from before it is
     /// to go, or has gone. It never waits for the disk.
     pub fn header_to_sync(&self) -> Option<u64> {
-        let is_wanted = self.final_snapshot().is_none() && self.history_from() > self.base() + 1;
+        let limit = self.history().ledger_header.lock().limit;
+        let is_wanted =
+            self.final_snapshot().is_none() && self.history_from().max(limit) > self.base() + 1;
         let newest = self.checkpoints().last().map(|checkpoint| checkpoint.number);
         let known = &mut *self.history().ledger_header.lock();
         let newest = newest.filter(|it| *it > known.number);

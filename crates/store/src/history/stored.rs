@@ -83,7 +83,8 @@ impl Database {
     pub fn stored_parts(&self) -> Vec<(PartName, bool)> {
         let holdings = self.history().holdings.lock();
         let stored = holdings.stored().from(PartName::before(0));
-        stored.map(|part| (part, !holdings.local().has(part))).collect()
+        let stored = stored.map(|part| (part, !holdings.local().has(part)));
+        holdings.stored_and_held_back().chain(stored).collect()
     }
 
     /// Whether each of these rounds is in a stored part.
@@ -126,6 +127,9 @@ impl Database {
         let is_whole = part.is_name_of(remains);
         let read =
             |at, length| Ok(remains.iter().skip(at as usize).take(length).copied().collect());
+        if !is_whole && part.rounds().end > self.base() + 1 {
+            history.holdings.lock().revive_from(part.rounds().start);
+        }
         // Its table tells which blocks are sound.
         let is_shelved = history.holdings.lock().is_on_shelf(&part.rounds());
         if !is_whole

@@ -12,6 +12,7 @@ mod ends;
 mod faults;
 mod forecasts;
 mod head;
+mod held_back;
 mod history;
 mod lost_ends;
 mod model;

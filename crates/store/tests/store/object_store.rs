@@ -23,7 +23,7 @@ pub fn upload(db: &Database) -> Bucket {
     bucket
 }
 
-fn download(db: &Database, bucket: &Bucket) {
+pub fn download(db: &Database, bucket: &Bucket) {
     for wanted in db.take_downloads() {
         let range = wanted.bytes.start as usize..wanted.bytes.end as usize;
         let bytes = bucket.get(&wanted.part).map(|part| part[range].to_vec());
