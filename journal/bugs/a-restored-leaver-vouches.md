@@ -13,6 +13,9 @@ In a group, the server hid reads by its own node's exposure, which lags that of 
 **Fix.** `exposure.rs` hides answers and replies as they leave the member that makes them. A final answer becomes `unknown`, as a refusal would say that the transfer had no effect. A firm that has left
 asks its history only up to the agreement. A member that only replaces its key may still end its own transfers in the rounds of `agreed`. The shell hears of an exposure first.
 
+That gave `unknown` after `pending` at a member that stays, as one that has lost data is exposed until it knows the manifest. Seed 3821003918 showed it.
+The outcome of a `pending` transfer now waits for the exposure's end, and becomes `unknown` only if that will never come.
+
 **Cost.** A transfer that a leaver had `pending` despite its approval ends as `unknown` there. Mates have one more kind of failure to pass on.
 
-**Tests.** In `departures.rs`, with the mutants `answer-while-exposed`, `read-while-exposed` and `look-past-the-agreement`. The last two ask the member as a group's node does, with no server before it.
+**Tests.** In `departures.rs`, with the mutants `answer-while-exposed`, `give-up-while-exposed`, `read-while-exposed` and `look-past-the-agreement`. The last two ask the member as a group's node does, with no server before it.

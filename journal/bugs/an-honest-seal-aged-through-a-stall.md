@@ -8,4 +8,6 @@
 
 **Fix.** A seal is owed no earlier than from when the round before it has run.
 
-**Test.** The mutant `age-a-seal-through-a-stall`.
+Seed 2071003673 then showed the other half: in that moment the status still said `stalled`, and no longer named the liar. It now keeps that name for up to a second, while the stall's rounds are saved.
+
+**Tests.** The mutants `age-a-seal-through-a-stall` and `forget-a-stalls-name`.

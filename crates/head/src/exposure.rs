@@ -3,30 +3,31 @@
 //! That is enforced as an answer leaves. A member on an old disk takes requests before it knows that
 //! it is exposed, and in a group the node that was asked may know less than the one that answers.
 
+use foldhash::HashSet;
 use headwater_format::Answer;
 use headwater_mutants::mutant;
 
 use crate::interface::Effect;
-use crate::request::{Failure, Reply};
+use crate::request::{Failure, Reply, Ticket};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Exposure {
     pub is_exposed: bool,
     /// The transfers that it had taken may still be called saved in snapshots up to this one.
     pub vouched: u64,
+    /// Those that were told `pending` are owed an outcome, so theirs waits for the exposure's end.
+    pending: HashSet<Ticket>,
+    held: Vec<(Ticket, Answer)>,
 }
 
 impl Exposure {
-    pub fn mask(self, effect: &mut Effect) {
+    pub fn mask(&mut self, effect: &mut Effect) {
         match effect {
-            _ if !self.is_exposed => {}
-            Effect::Answers(answers) if !mutant("answer-while-exposed") => {
-                // It may have had an effect, so a refusal would be false.
-                let hidden = answers.iter_mut().filter(|it| self.hides(it.1));
-                hidden.for_each(|it| it.1 = Answer::Unknown);
-            }
+            Effect::Answers(answers) => answers.retain_mut(|it| self.lets_out(it)),
             Effect::Reply { reply, .. }
-                if tells_of_the_present(reply) && !mutant("read-while-exposed") =>
+                if self.is_exposed
+                    && tells_of_the_present(reply)
+                    && !mutant("read-while-exposed") =>
             {
                 *reply = Reply::Failed(Failure::Exposed)
             }
@@ -34,7 +35,33 @@ impl Exposure {
         }
     }
 
-    fn hides(self, answer: Answer) -> bool {
+    fn lets_out(&mut self, (ticket, answer): &mut (Ticket, Answer)) -> bool {
+        if *answer == Answer::Pending {
+            self.pending.insert(*ticket);
+            return true;
+        }
+        let was_pending = !self.pending.is_empty() && self.pending.remove(ticket);
+        if self.is_exposed && self.hides(*answer) && !mutant("answer-while-exposed") {
+            if was_pending && !mutant("give-up-while-exposed") {
+                self.held.push((*ticket, *answer));
+                return false;
+            }
+            // It may have had an effect, so a refusal would be false.
+            *answer = Answer::Unknown;
+        }
+        true
+    }
+
+    /// The answers that need wait no longer. If the exposure `is_for_good`, they leave as `unknown`.
+    pub fn take_held(&mut self, is_for_good: bool) -> Vec<(Ticket, Answer)> {
+        if self.is_exposed && !is_for_good { Vec::new() } else { std::mem::take(&mut self.held) }
+    }
+
+    pub fn forget_tickets(&mut self) {
+        (self.pending, self.held) = Default::default();
+    }
+
+    fn hides(&self, answer: Answer) -> bool {
         match answer {
             Answer::Saved { snapshot } => snapshot > self.vouched,
             other => other.is_final(),

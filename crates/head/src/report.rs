@@ -248,7 +248,18 @@ impl Report<'_> {
         let named = || self.identity.peers().filter(has_excuse).filter_map(said);
         let is_blamed = |peer| named().any(|it| it.owed.iter().any(|debt| debt.member == peer));
         let peers = self.identity.peers().filter(|&peer| self.may_blame(peer));
-        peers.filter(|&peer| is_named(peer) || is_blamed(peer)).collect()
+        peers
+            .filter(|&peer| is_named(peer) || is_blamed(peer) || self.has_just_paid(peer))
+            .collect()
+    }
+
+    /// The work of a stall waits for a moment longer than the debt that caused it.
+    fn has_just_paid(&self, peer: usize) -> bool {
+        let Some((debts, at_us)) = self.stalls.map(|it| &it.last_overdue) else { return false };
+        debts.iter().any(|debt| debt.member == peer)
+            && self.out.now_us() < at_us + STALL_US
+            && self.is_stalled()
+            && !mutant("forget-a-stalls-name")
     }
 
     /// Without the ledger nobody holds, and this member cannot tell whether its peers have it.

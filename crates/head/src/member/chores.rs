@@ -210,6 +210,9 @@ impl Voter {
         self.stalls.remind(identity, votes, delay_us, links, out);
         let report = keeper.report(Some(self));
         let (standing, oldest_us) = (report.standing(), report.oldest_work_us());
+        if !standing.owed.is_empty() {
+            self.stalls.last_overdue = (standing.owed.clone(), keeper.out.now_us());
+        }
         self.stalls.standings.tell(standing, &keeper.links, &mut keeper.out);
         if let Some(since_us) = oldest_us {
             _ = keeper.out.reached_or_wake(since_us + STALL_US);

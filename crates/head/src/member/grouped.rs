@@ -190,6 +190,7 @@ impl Member {
             keeper.out.release_held();
         }
         keeper.out.outdate_jobs();
+        keeper.out.exposure.forget_tickets();
         keeper.out.rules.on_role(keeper.life.is_closing());
         keeper.out.poll_again();
         keeper.countdown.on_new_role(keeper.out.now_us());

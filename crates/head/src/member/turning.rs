@@ -159,6 +159,9 @@ impl Keeper {
         let best = self.votes.certificates().best().filter(|_| !self.life.is_settled());
         let header = best.map(|it| &it.header);
         self.amending.watch_exposure(header, &self.identity.manifest, &mut self.out);
+        let has_given_up = self.ledger.give_up_at_us().is_some_and(|it| it <= self.out.now_us());
+        let held = self.out.exposure.take_held(self.life.has_left() || has_given_up);
+        self.out.answer(held);
     }
 
     /// Whether the peers that it has heard were still the members then. If the ledger had the

@@ -41,6 +41,8 @@ pub(crate) struct Stalls {
     pub silence: Silence,
     pub standings: Standings,
     steps: Steps,
+    /// The last debts that were overdue, and when.
+    pub last_overdue: (Vec<headwater_api::Debt>, u64),
     pub versions: Versions,
 }
 
@@ -55,6 +57,7 @@ impl Stalls {
             silence,
             standings,
             steps,
+            last_overdue: Default::default(),
             versions,
         }
     }

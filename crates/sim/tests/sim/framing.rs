@@ -177,3 +177,21 @@ fn a_member_that_had_sealed_further_ahead_blames_no_honest_one_when_a_stall_ends
         Ok(())
     });
 }
+
+#[test]
+fn a_stall_keeps_its_name_while_its_rounds_are_saved() {
+    assert_script_catches("forget-a-stalls-name", || {
+        let mut world = with_liar()?;
+        world.inject(Fault::Pause { node: LIAR })?;
+        world.pay(0, 1)?;
+        world.run_us(1_500_000)?;
+        world.heal_all()?;
+        while let status = world.status_of(0)?
+            && status.stall_ms >= 1_000
+        {
+            assert_eq!(status.waiting_for, [LIAR]);
+            world.run_us(50)?;
+        }
+        Ok(())
+    });
+}

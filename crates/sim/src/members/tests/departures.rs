@@ -331,3 +331,36 @@ fn the_node_that_answers_a_leavers_read_tells_of_nothing_after_the_agreement() {
     needs("read-while-exposed", reads_end_at_the_agreement);
     needs("look-past-the-agreement", reads_end_at_the_agreement);
 }
+
+/// What a client hears of a transfer that becomes `pending` at a firm on a backup from before the
+/// agreement.
+fn answers_at_a_restored(firm: usize) -> Verdict<Vec<Answer>> {
+    let mut story = leaving()?;
+    let backup = story.world.firms[firm].disk.copy();
+    // No guard shows the ledger the agreement.
+    story.world.sole_guard = Some(JOINER);
+    story.reach_step(2)?;
+    story.world.deaf.insert(firm);
+    story.restore(firm, backup);
+    story.clients.pay_at(firm, &mut story.world);
+    let run = |world: &mut World, blocks| {
+        (0..blocks * BLOCK_US / TICK_US).for_each(|_| world.run_us(TICK_US))
+    };
+    run(&mut story.world, 5);
+    story.world.deaf.clear();
+    story.world.cut_links(firm);
+    run(&mut story.world, 5);
+    assert_eq!(story.world.answers, [(firm, 0, Answer::Pending)]);
+    story.world.sole_guard = None;
+    run(&mut story.world, 40);
+    Ok(story.world.answers.iter().map(|it| it.2).collect())
+}
+
+#[test]
+fn a_pending_transfer_gets_its_outcome_once_its_member_knows_that_it_stays() {
+    needs("give-up-while-exposed", || {
+        assert!(matches!(answers_at_a_restored(STAYER)?[1..], [Answer::Saved { .. }]));
+        assert_eq!(answers_at_a_restored(LEAVER)?[1..], [Answer::Unknown]);
+        Ok(())
+    });
+}
