@@ -19,6 +19,4 @@
 
 **Test.** `crates/sim/src/wallets/tests/early_links.rs`.
 
-**Still open.** A thief can complete a new book's adoptions itself, and then pay the very order of an id that the old book had stopped. A new journal says `saved`, and an old one `stopped`. Two wallets that never shared ids leave the same links, and there the payment is the truth. Whether the old book had adopted the new one's memos may tell the two apart, but we have not tried that.
-
-Also, where a thief has ended an id several times behind a gap, the `snapshot` of its `stopped` can change from one request to the next. We have not found the cause. Each has a test that is expected to fail.
+Longer sweeps found [more such holes](what-longer-sweeps-of-wallets-found.md).

@@ -6,7 +6,7 @@
 
 **Fix.** Each order keeps the hash of the file's token that last sent it. Before it signs, the engine cancels an order whose token may not pay from its address. It checks at a start, after a reload, and when it takes an order, since a request can wait past a reload. It asks the server's own table of tokens: with a copy, a new token's first order could come before the news of that token.
 
-A resend with another token takes the order over, so replacing a token cancels nothing that is still wanted. A hand-over names the token, and the partner uses it if it lists it too.
+A resend with another token takes the order over, so replacing a token cancels nothing that is still wanted. A hand-over names the token, and the partner uses it if it lists it too. That [was not enough for a pair](a-standby-went-by-an-old-token.md).
 
 Limiting this to tokens with `accounts` was rejected, as a stolen token with no limits is the worse case.
 

@@ -18,7 +18,7 @@ GOOD = {
     "scope": "pay",
     "token_scope": None,
     "id_prefix": "p",
-    "ledger_height": 1,
+    "book_snapshot": 0,
 }
 STANDING_BY = {"error": {"code": "not_ready", "message": ""}}
 Change = Callable[[WalletService], object]
@@ -41,6 +41,7 @@ def wallet_that_says(status: int, reply: object, got: list[int]) -> Iterator[str
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            assert self.headers["Headwater-As-Of"] == "0"
             got.append(status)
             time.sleep(0.6)
             self.say(status, reply)

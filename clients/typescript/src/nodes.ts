@@ -26,6 +26,8 @@ export interface Sending {
   signal?: AbortSignal;
   /** The only head that may answer. */
   head?: string;
+  /** A change of token replaces none from after this snapshot. */
+  asOf?: number;
   /** By `performance.now()`. */
   deadline?: number;
   /** Each try that fails adds to this. */
@@ -147,7 +149,7 @@ export class Nodes {
   async #send(
     url: string,
     target: string,
-    { body, head, signal, method }: Sending,
+    { body, head, asOf, signal, method }: Sending,
     timeoutMs: number,
   ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
@@ -163,6 +165,7 @@ export class Nodes {
         authorization: `Bearer ${this.#token}`,
         ...(body && { "content-type": "application/octet-stream" }),
         ...(head && { "headwater-head": head }),
+        ...(asOf !== undefined && { "headwater-as-of": String(asOf) }),
       };
       // fetch takes several times as long for each request.
       const { request: open } = url.startsWith("https:") ? https : http;

@@ -133,6 +133,7 @@ const IncomingPage = Page.extend({
 });
 export type IncomingPage = z.output<typeof IncomingPage>;
 const Status = z.object({ ledger_height: Count.nullable() });
+const BookStatus = z.object({ book_snapshot: Count.optional() });
 const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
 
 /** No error means that a payment failed, and every call is safe to repeat. */
@@ -388,10 +389,10 @@ export class WalletService {
   }
 
   async #changeToken<S extends z.ZodType>(reply: S, sub: number, options: Call<z.output<S>>) {
-    // A question finds a wallet that answers.
-    if (this.#nodes.areSeveral) await this.ledgerHeight();
+    // This finds a wallet that answers. With its snapshot, a late copy ends no later token.
+    const asOf = (await this.#call(BookStatus, ["status"])).book_snapshot;
     return this.#nodes.oneAtATime((one) =>
-      call(one, reply, ["sub-accounts", sub, "token"], { ...options, head: this.#head }),
+      call(one, reply, ["sub-accounts", sub, "token"], { ...options, asOf, head: this.#head }),
     );
   }
 

@@ -16,15 +16,16 @@ const GOOD = {
   scope: "pay",
   token_scope: null,
   id_prefix: "p",
-  ledger_height: 1,
+  book_snapshot: 0,
 };
 const STANDING_BY = { error: { code: "not_ready", message: "" } };
 const CHANGES = { issue: (it) => it.issueToken(7, "pay"), revoke: (it) => it.revokeToken(7) };
 
 /** It answers a question at once, and a change slowly. `got` gets the status of each change. */
 async function walletThatSays(t, status, reply, got) {
-  const server = createServer(({ method }, response) => {
+  const server = createServer(({ method, headers }, response) => {
     if (method === "GET") return response.end(JSON.stringify(GOOD));
+    assert.equal(headers["headwater-as-of"], "0");
     got.push(status);
     setTimeout(() => response.writeHead(status).end(JSON.stringify(reply)), 600);
   });

@@ -60,6 +60,7 @@ def call(
     wait_ms: int | None = None,
     body: bytes | None = None,
     head: str | None = None,
+    as_of: int | None = None,
     deadline: float = math.inf,
     misses: list[HeadwaterError] | None = None,
     is_for_it: Callable[[_Reply], bool] | None = None,
@@ -73,6 +74,7 @@ def call(
     given = {k: v for k, v in {**(query or {}), "wait_ms": wait_ms}.items() if v is not None}
     headers = {} if body is None else {"Content-Type": "application/octet-stream"}
     headers |= {"Headwater-Head": head} if head else {}
+    headers |= {} if as_of is None else {"Headwater-As-Of": str(as_of)}
     target = path + (f"?{urlencode(given)}" if given else "")
     method = method or ("GET" if body is None else "POST")
     request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline)

@@ -139,6 +139,10 @@ class _Batch(SparseModel):
         return [it.id for it in reply.payments] == [it.id for it in self.payments]
 
 
+class _BookStatus(Model):
+    book_snapshot: int | None = None
+
+
 class _Status(Model):
     ledger_height: int | None
 
@@ -415,12 +419,13 @@ class WalletService(Connected):
         """A token for just that sub-account. It replaces the one before."""
         path, body = f"/v1/sub-accounts/{sub:d}/token", _encoded(account=account, scope=scope)
         return self._change_token(
-            lambda one: call(
+            lambda one, as_of: call(
                 one,
                 SubAccountToken,
                 path,
                 body=body,
                 head=self._head,
+                as_of=as_of,
                 is_for_it=lambda it: it.is_of(account, sub),
             )
         )
@@ -428,22 +433,22 @@ class WalletService(Connected):
     def revoke_token(self, sub: int, *, account: str | None = None) -> SubAccount:
         path, query = f"/v1/sub-accounts/{sub:d}/token", {"account": account}
         return self._change_token(
-            lambda one: call(
+            lambda one, as_of: call(
                 one,
                 SubAccount,
                 path,
                 query,
                 method="DELETE",
                 head=self._head,
+                as_of=as_of,
                 is_for_it=lambda it: it.is_of(account, sub),
             )
         )
 
-    def _change_token(self, ask: Callable[[Nodes], _Changed]) -> _Changed:
-        if self._nodes.are_several:
-            # A question finds a wallet that answers.
-            self.ledger_height()
-        return self._nodes.one_at_a_time(ask)
+    def _change_token(self, ask: Callable[[Nodes, int | None], _Changed]) -> _Changed:
+        # This finds a wallet that answers. With its snapshot, a late copy ends no later token.
+        as_of = call(self._nodes, _BookStatus, "/v1/status", head=self._head).book_snapshot
+        return self._nodes.one_at_a_time(lambda one: ask(one, as_of))
 
     def _settle(
         self,
