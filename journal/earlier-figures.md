@@ -118,3 +118,8 @@ Hosts differ by up to twice, and vary from minute to minute.
 | The same for the busiest member | **317**, 228, 295; none refused | | | 300 |
 
 \* Stopped with no audit, and counted from the tenth second. The shares are of a run offered 330,000/s on the same machines, with two inputs and two outputs in each transfer.
+
+## Beside the prototype
+
+An earlier build of 0.8.0 ran for 7 s beside *the prototype*: a bare program, not in this repository, with the same steps, signatures, encryption and state, and no client API, indexes or recovery.
+Its p99s were 39.0, 44.1 and 34.9, and the prototype's 12.4 and 15.0, so the goal of 1.25 times is **missed**. In those laps 0.7.0 had 44.9, 49.9 and 44.5, and [the baseline](baseline.md) 77.9, 73.1 and 74.8 over 4 s.

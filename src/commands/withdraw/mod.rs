@@ -263,7 +263,7 @@ async fn await_payout(
         };
         match (&payables().await?[..], single) {
             ([], Some(order)) => {
-                unnumbered::follow(member, (snapshot, order), None).await.map(Some)
+                unnumbered::follow(member, (snapshot, order), None).await.map(|_| None)
             }
             (payables @ [_, ..], _) if member.verifier.are_paid(payables).await? => Ok(None),
             _ => Err(error),

@@ -249,6 +249,7 @@ async fn the_settlement_ends_open_offers_and_returns_them_in_the_statement() {
         pair.offer(id, FAR).await;
     }
     pair.reserve("c", FAR).await;
+    maker.reserve(&pair.order("d", 60, "COIN", FAR), soon()).await.unwrap();
     firm.end().await;
     for (wallet, service) in [(maker, &**firm), (taker, takers)] {
         service.status_when(|it| it["condition"] == "settled").await;
@@ -258,6 +259,7 @@ async fn the_settlement_ends_open_offers_and_returns_them_in_the_statement() {
     let lines = ["Offered 5 a", "Offered 5 b", "Returned 5 -", "Returned 5 -"];
     assert_eq!(statement(maker, "BOND").await, lines);
     assert_eq!(statement(maker, "EUR").await, ["Offered 100 c", "Returned 100 -"]);
+    firm.status_when(|it| it["accounts"]["desk"]["available"] == json!(STOCK.to_string())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

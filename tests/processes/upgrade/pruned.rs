@@ -60,7 +60,10 @@ async fn members_say_what_is_gone_and_commands_pay_nothing_twice() -> Result<()>
     for funding in old.facts().deposits.iter().chain(&old.facts().withdrawals) {
         match old.run(&funding.firm, &funding.command).await {
             done if funding.amount == 700 => {
-                let done = done?;
+                assert_says(done, "--ledger");
+                let command =
+                    format!("{} --ledger {}", funding.command, old.net.plan().ledger_url());
+                let done = old.run(&funding.firm, &command).await?;
                 assert!(done["final"] == true && done["withdrawal"].is_null(), "{done}");
             }
             done => _ = done?,

@@ -204,6 +204,27 @@ async fn a_claim_that_is_run_again_ends_only_once_its_lists_are_paid_for_good() 
     assert!(on_ledger(&firm, |_| true).await.final_unpaid_lists.is_empty());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_that_starts_with_no_node_left_still_lists_what_can_be_claimed() {
+    let (firm, payees) = (Firm::start(FUNDS).await, payees(100));
+    firm.net.ledger_admin().unwrap().set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let are_saved = |it: &Value| all_have(it, "status", json!("saved"));
+    firm.until(Method::POST, "/v1/batches?wait_ms=200", &batch("out", &payees), are_saved).await;
+    let is_whole = |it: &Value| it["caught_up"] == true && it["payments"][99].is_object();
+    let before = firm.until(Method::GET, "/v1/payments?limit=1000", &json!(null), is_whole).await;
+    let claim =
+        exit_with_no_node(&firm, before["payments"][99]["snapshot"].as_u64().unwrap()).await;
+
+    firm.process.stop().await.unwrap();
+    firm.crash().await;
+    let after = firm.call(Method::GET, "/v1/payments?limit=1000", &json!(null)).await;
+    assert_eq!((entries_in(&after), &after["caught_up"]), (entries_in(&before), &json!(false)));
+    let folder = firm.net.folder(member(0));
+    std::fs::write(folder.join("reports.json"), after.to_string()).unwrap();
+    run(&folder, &format!("{claim} --lists reports.json"));
+    assert!(on_ledger(&firm, |_| true).await.final_unpaid_lists.is_empty());
+}
+
 /// Settles on that snapshot. Returns the start of a command that claims.
 async fn exit_with_no_node(firm: &Firm, last: u64) -> String {
     let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());

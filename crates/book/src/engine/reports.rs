@@ -5,8 +5,8 @@ use std::io;
 use headwater_format::Address;
 use headwater_mutants::mutant;
 
-use super::Engine;
 use super::lines::{Line, Open};
+use super::{Engine, Stage};
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -139,6 +139,16 @@ impl<R: Rows> Engine<R> {
 
     fn listed_through(&self) -> Option<u64> {
         let last = if self.has_ended() { u64::MAX } else { self.read_through() };
-        self.has_caught_up().then_some(last)
+        (self.has_caught_up() || self.had_caught_up()).then_some(last)
+    }
+
+    /// Whether it did so before this start, and has no adoption half read. No member may be left to
+    /// ask, and lists of withdrawals are then claimed with its reports.
+    fn had_caught_up(&self) -> bool {
+        let is_in_book = |source| Some(source) == self.book() || self.is_adopted(source);
+        self.stage == Stage::Asking
+            && !self.memory.has_hearsay
+            && !self.memory.whole_through.is_empty()
+            && self.sources.iter().all(|(it, read)| read.first_ending.is_none() || is_in_book(it))
     }
 }

@@ -127,7 +127,7 @@ impl ServiceState {
             let said =
                 timeout_at(deadline, self.core.members.ask(ask)).await.ok().and_then(|it| it.ok());
             said.map_or(funds, |it| Funds {
-                available: Some(it.amount.into()),
+                available: Some(u128::from(it.amount) + u128::from(it.returned.unwrap_or(0))),
                 free_entries: it.entries as usize,
                 ..funds
             })
