@@ -10,6 +10,6 @@
 
 **A second fix.** A file system's rollback takes the change time back too, and nothing on that disk can show it. So the seal is now in shared memory after all, and the rounded times are gone. A container's restart, or a new path, now counts like a machine's restart: the wallet says `not_ready` until it has caught up. That costs time in a stall, where the old seal could give a wrong answer.
 
-**Cost.** A wallet needs a writable `/dev/shm`.
+**Cost.** With no writable `/dev/shm`, every start counts as a restore.
 
 **Tests.** Those in `journal/seal.rs`. The one that moves a folder back was expected to fail.

@@ -15,9 +15,11 @@ use headwater_files::boot_id;
 use headwater_format::{Hash, hash_of};
 use rustix::process::geteuid;
 use rustix::shm::{self, Mode, OFlags};
+use tracing::warn;
 
 pub struct Seal {
-    file: File,
+    /// With none, no later start can know that the cache is whole.
+    file: Option<File>,
     origin: String,
     sum: Option<u128>,
 }
@@ -27,15 +29,22 @@ impl Seal {
     pub fn open(folder: &Path, sum: Option<u128>) -> Result<Self> {
         let name = hash_of("wallet seal", &folder.canonicalize()?.as_os_str().as_bytes());
         let name = format!("/headwater-{}-{:.32}", geteuid().as_raw(), name.to_string());
-        let mut file = open_own(&name).with_context(|| format!("cannot use /dev/shm{name}"))?;
-        let (about, mut found) = (folder.metadata()?, Vec::new());
-        file.read_to_end(&mut found)?;
+        let about = folder.metadata()?;
         // A new folder often gets the inode of one that has just been removed.
         let origin = format!("{:?}", (boot_id(), about.ino(), about.created().ok()));
-        let is_intact = found == stamp(&origin, sum).0;
-        let seal = Self { file, origin, sum: sum.filter(|_| is_intact) };
-        seal.write()?;
-        Ok(seal)
+        let open = || {
+            let (mut file, mut found) = (open_own(&name)?, Vec::new());
+            file.read_to_end(&mut found)?;
+            let sum = sum.filter(|_| found == stamp(&origin, sum).0);
+            file.write_all_at(&stamp(&origin, sum).0, 0)?;
+            anyhow::Ok((Some(file), sum))
+        };
+        // Any user of the machine can fill shared memory, which must not keep a wallet from starting.
+        let (file, sum) = open().unwrap_or_else(|why| {
+            warn!("each start must first catch up, as /dev/shm{name} cannot be used: {why:#}");
+            (None, None)
+        });
+        Ok(Self { file, origin, sum })
     }
 
     pub fn is_broken(&self) -> bool {
@@ -47,8 +56,8 @@ impl Seal {
     }
 
     fn write(&self) -> Result<()> {
-        let stamp = stamp(&self.origin, self.sum);
-        self.file.write_all_at(&stamp.0, 0).context("cannot write to /dev/shm")
+        let Some(file) = &self.file else { return Ok(()) };
+        file.write_all_at(&stamp(&self.origin, self.sum).0, 0).context("cannot write to /dev/shm")
     }
 }
 
