@@ -6,6 +6,8 @@
 
 **Fix.** A marked head is passed over only if its settled header has no account records, or the operator names it with `--unused`. Two more routes are closed. A wallet does not start on a move's journal until the ledger has that move's mark. And a move checks the marks of the wallet's other owners, as the ids belong to the whole wallet.
 
+**Nearby.** `init --after` leaves no mark, so its head could be passed over too. It now notes that head in the old journals. An archive or an older copy of the journal has no such note, which falls under the limit for a book that has not adopted an id.
+
 **A wrong guess.** We had written that a refusal would strand the balances. It does not: the debts are noted before the mark, so a move from the marked head brings them.
 
 **Cost.** One more flag for an operator who skips a head that other firms have used.

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use headwater_format::HeadAddress;
+use headwater_format::{HeadAddress, HeadId};
 use headwater_wallet::{Past, Service, Setup};
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
@@ -40,6 +40,9 @@ enum Action {
         /// The earlier head is on another main ledger, and no wallet will run there again.
         #[arg(long, requires = "after")]
         other_ledger: bool,
+        /// An earlier run was for this other head, but no wallet or command has used the accounts there, or will.
+        #[arg(long, value_name = "HEAD_ID", requires = "after")]
+        unused: Vec<HeadId>,
     },
     /// Bring the accounts over from a head that has settled, with their balances, keys, addresses and ids.
     ///
@@ -63,7 +66,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));
     let named: BTreeMap<_, _> = named.collect();
     match args.action {
-        Action::Init { first, after, credited, other_ledger } => {
+        Action::Init { first, after, credited, other_ledger, unused } => {
             let past = match () {
                 _ if first => Past::Nowhere,
                 _ if after.is_empty() => Past::Unsaid,
@@ -71,7 +74,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 _ => Past::In(after),
             };
             start_logging(out);
-            let outlook = super::block_on(setup.init(past, &credited))?;
+            let outlook = super::block_on(setup.init(past, &credited, &unused))?;
             out.result(
                 &json!({
                     "journal": journal, "accounts": accounts, "head_addresses": named,

@@ -18,7 +18,7 @@ impl Setup {
         }
         let unfinished = "the `wallet move` that made this journal was refused or has stopped early: \
                           run it again. To go on without the balances, name a new `journal`, and run \
-                          `wallet init --after`";
+                          `wallet init --after` with the old head's";
         let mut reader = MarkReader::new(self.verifier.ledger()?);
         for Due { account, debt, .. } in due {
             let marks = reader.marks(debt.old_head, account).await.context(unfinished)?;

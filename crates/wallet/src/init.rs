@@ -6,6 +6,7 @@ mod departures;
 mod early_spends;
 mod heritage;
 mod revived_keys;
+mod successors;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -148,7 +149,12 @@ impl Legacy {
 }
 
 impl Setup {
-    pub async fn init(&self, past: Past, credited: &[String]) -> Result<Outlook> {
+    pub async fn init(
+        &self,
+        past: Past,
+        credited: &[String],
+        unused: &[HeadId],
+    ) -> Result<Outlook> {
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
         let legacy = match past {
@@ -169,12 +175,14 @@ impl Setup {
             Past::OnAnotherLedger(folders) => self.legacy_in(&folders, None).await?,
         };
         let arrivals = self.check_departures(&legacy).await?;
+        self.require_no_other_successor(&legacy, unused)?;
         let mut pockets = self.possible_pockets(&legacy).await?;
         // Their move has checked the pockets that really had money.
         pockets.retain(|it| !arrivals.contains(&it.0.account()));
         self.require_all_credited((&legacy, &pockets), credited, &[])?;
         self.require_no_revived_key(&legacy).await?;
         let is_first = may_be_first && self.is_first_in_head().await;
+        self.note_as_successor(&legacy)?;
         let outlook = self.make_journal(legacy, is_first)?;
         if is_first {
             Journal::seal_as_whole(&self.journal, self.head)?;

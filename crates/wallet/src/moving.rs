@@ -113,10 +113,12 @@ impl Setup {
         &self,
         (old_head, records, pockets): (HeadId, &Records, &Pockets),
         (folders, due): (&[PathBuf], Vec<Due>),
-        (credited, unaccounted): (&[String], &[Address]),
+        (credited, unused): (&[String], &[HeadId]),
+        unaccounted: &[Address],
     ) -> Result<Outlook> {
         let mut legacy = self.legacy_in(folders, Some((old_head, records))).await?;
         legacy.due = due;
+        self.require_no_other_successor(&legacy, unused)?;
         self.require_arrivals(&legacy, (old_head, records), unaccounted).await?;
         let under_way = self.loads_to_move(Vec::new())?.concat();
         self.require_all_credited((&legacy, pockets), credited, &under_way)?;

@@ -46,7 +46,7 @@ pub struct Args {
     /// Release 0.8.0 has not moved these accounts out of the old head, so do not search the main ledger for that.
     #[arg(long)]
     first_move: bool,
-    /// An earlier move into this head stopped before its deposit, and no wallet or command has used the accounts there.
+    /// An earlier run was for this other head, but no wallet or command has used the accounts there, or will.
     #[arg(long, value_name = "HEAD_ID")]
     unused: Vec<HeadId>,
     /// What to do about balances that an earlier move never brought into the old head.
@@ -106,7 +106,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         .follow(
             (old_head, &estate.records, &pockets),
             (&folders, estate.due_to(setup.addresses().into_values())),
-            (&args.credited, &unaccounted),
+            (&args.credited, &args.unused),
+            &unaccounted,
         )
         .await?;
     let set_signposts = async |account| {

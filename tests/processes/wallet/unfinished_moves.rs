@@ -213,3 +213,17 @@ async fn second_owner_moves_after_two_heads(has_served: bool) {
     }
     assert_eq!(firm.net.client(in_head(3)).unwrap().balance(&till).await.unwrap().amount, 5000);
 }
+
+#[tokio::test]
+async fn no_journal_passes_over_a_head_into_which_only_the_ids_were_brought() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let init = "wallet init --after ../first/journal";
+    run(&firm.home_with("second", &firm.config_in(1)), init);
+    let home = firm.home_with("third", &firm.config_in(2));
+    for command in [init, &firm.move_from(0, "first")] {
+        assert_fails(&home, command, "--unused");
+    }
+    run(&home, &format!("{init} --unused {}", firm.head(1)));
+}
