@@ -232,8 +232,11 @@ impl Replica {
     }
 
     fn stays_despite(&self, trouble: NodeTrouble) -> bool {
-        // A pair's heir would wait for this very disk, for its vote and then for each entry.
-        if trouble == NodeTrouble::SlowDisk && self.pair().is_some() {
+        // A pair's heir needs this very disk for its election. The third node will soon spare it that.
+        let is_back = |seat| {
+            self.shuts_out(seat) && self.mates.health(seat).is_some_and(|it| !it.is_disk_hung)
+        };
+        if trouble == NodeTrouble::SlowDisk && Seat::BOTH.into_iter().any(is_back) {
             return !mutant("hand-over-within-a-pair");
         }
         // Once nodes take turns in a stall, the quicker one may be just the one that could not save.

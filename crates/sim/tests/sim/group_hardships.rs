@@ -132,15 +132,34 @@ fn a_pairs_slow_leader_stays_until_the_third_node_counts_again() {
 }
 
 #[test]
+fn a_pair_that_hands_over_before_the_third_is_back_saves_within_a_few_slow_syncs() -> Verdict {
+    for (mates_sync_us, away_seconds) in
+        [1_000, 1_200_000].into_iter().flat_map(|it| [1, 5, 12, 20].map(|s| (it, s)))
+    {
+        let (mut world, leader, [mate, third]) = grouped(setup())?;
+        world.inject(Fault::Crash { node: third, loses_power: false })?;
+        world.run_us(crate::hearing::PAIRING_US)?;
+        set_syncs(&mut world, leader, 9 * SECOND);
+        set_syncs(&mut world, mate, mates_sync_us);
+        let payment = world.payment();
+        let ticket = world.send_transfer(0, &payment);
+        world.run_us(away_seconds * SECOND)?;
+        world.heal_all()?;
+        // One under way, the vote, the first entry, the pair's end, and one that it waits behind.
+        world.run_us((5 * 9 + 5 - away_seconds) * SECOND)?;
+        assert!(world.outcome(ticket).is_some(), "{mates_sync_us}, {away_seconds}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_follower_that_was_slow_is_heir_to_a_leader_with_no_ledger() {
     assert_script_catches("only-sound-heirs", || {
-        let (mut world, first, followers) = grouped(setup())?;
+        let (mut world, first, [second, away]) = grouped(setup())?;
+        world.inject(Fault::Crash { node: away, loses_power: false })?;
         world.nodes[first].sync_us = Some(SECOND);
         keep_busy(&mut world, 0, 4)?;
-        let second = roles(&world).0;
-        assert_ne!(second, first);
-        let away = followers[usize::from(followers[0] == second)];
-        world.inject(Fault::Crash { node: away, loses_power: false })?;
+        assert_eq!(roles(&world).0, second);
         world.nodes[first].sync_us = None;
         world.inject(Fault::LedgerCut { node: second })?;
         world.run_blocks(6)?;
