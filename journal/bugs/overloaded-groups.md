@@ -14,3 +14,13 @@ Two bugs that were found since could each have caused it, and both are fixed: [a
 ```sh
 taskset -c 0,1 scripts/failover.py target/release/headwater kill pause cut hand_over three --members 5 --entries 100000 --rate 30000 --gap 6 --overload
 ```
+
+## A head that once saved nothing more
+
+A model tester later offered two groups and a lone member 150,000 transfers a second, with a leader killed, another paused and a disk emptied. In one run of six, the head then saved nothing for 20 s. No record of it was kept.
+
+Ten runs with the fixes for 0.9.0 did not show that. Three had cores enough, and so were hardly overloaded. Seven had four shared cores, which saved about a quarter of what was offered, and kept their data in memory.
+Five of those drained with a clean audit. Two were still saving 25,000 and 37,000 a second at their last count, and ran out of time. So they left transfers unsaved, and broke rule 4 as neither of two rivals was saved yet.
+Each had one election for each fault.
+
+It is still unexplained. Syncs were free in these runs, so they say nothing of [elections on slow disks](a-quick-candidate-gave-up-on-a-slow-voter.md), which could have caused it.
