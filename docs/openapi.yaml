@@ -409,6 +409,18 @@ paths:
           description: The way down, or its first 512 steps
           content: { application/json: { schema: { $ref: "#/components/schemas/Ancestors" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots/{number}/receipt:
+    get:
+      operationId: snapshotReceipt
+      summary: Get proof that a snapshot is saved
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/number"
+      responses:
+        "200":
+          description: The proof. For a snapshot that the member knows to be saved, it needs no peer.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SnapshotReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/history:
     get:
       operationId: history
@@ -1217,6 +1229,16 @@ components:
       required: [account, links, certificate, holds]
       properties:
         account: { $ref: "#/components/schemas/AccountProof" }
+        links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
+        certificate: { $ref: "#/components/schemas/SignedHeader" }
+        descent: { $ref: "#/components/schemas/Descent" }
+        later: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
+        holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+    SnapshotReceipt:
+      description: The fields are as in a receipt.
+      type: object
+      required: [links, certificate, holds]
+      properties:
         links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         certificate: { $ref: "#/components/schemas/SignedHeader" }
         descent: { $ref: "#/components/schemas/Descent" }

@@ -46,7 +46,7 @@ pub struct Args {
     /// Read this archive, and ask no member.
     #[arg(long, value_name = "FOLDER")]
     archive: Option<PathBuf>,
-    /// The balance at --from, for an archive that does not start at snapshot 1.
+    /// The balance at --from, for a history that does not start at snapshot 1.
     #[arg(long, value_name = "AMOUNT")]
     opening_balance: Option<String>,
     /// Likewise what others could spend at --from, for an --owner that is not a member.
@@ -70,7 +70,7 @@ pub struct Args {
     /// The head's manifest, from a source that you trust. At a member it is needed unless an address names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The member is your firm's own, so read only the snapshots that it names, and not all.
+    /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
     own_member: bool,
     #[command(flatten)]

@@ -190,7 +190,7 @@ async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance
     assert_fails(&at, &format!("statement {desk} --from 1 {node}"), "runs only from");
     assert_fails(&at, &format!("statement {desk} --from 2020-01-01 {node}"), "starts after");
     let period = format!("statement {desk} --from {from} --to {to}");
-    let statement = run(&at, &format!("{period} {node}"));
+    let statement = run(&at, &format!("{period} {node} --own-member"));
     assert_eq!((&*gist(&statement), text(&statement["basis"])), ("900, paid -20, 880", "member"));
 
     run(&at, &format!("archive save new {node}"));
@@ -203,7 +203,7 @@ async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance
     let given = run(&at, &format!("{period} --archive new --opening-balance 900"));
     assert_eq!(gist(&given), gist(&statement));
     let of_owner = format!("statement --owner {} --account {desk} --from {from}", own.owner);
-    let served = run(&at, &format!("{of_owner} {node}"));
+    let served = run(&at, &format!("{of_owner} {node} --own-member"));
     assert_eq!(served["opening"]["balance"], DEPOSIT.to_string());
     let given = run(&at, &format!("{of_owner} --archive new --opening-balance {DEPOSIT}"));
     assert_eq!(gist(&given), gist(&served));

@@ -7,7 +7,7 @@ use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
     AccountReceipt, Address, Ancestor, Answer, AppliedRound, Asset, Certificate, DepositId,
-    EntryId, HeadId, Manifest, PublicKey, Receipt, Refusal, TransferId, decode,
+    EntryId, HeadId, Manifest, PublicKey, Receipt, Refusal, SnapshotReceipt, TransferId, decode,
 };
 use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
@@ -324,6 +324,11 @@ impl Client {
     /// The certificate of a saved snapshot.
     pub async fn snapshot(&self, number: u64) -> Result<Certificate, Error> {
         self.json(self.get(&format!("/v1/snapshots/{number}"))).await
+    }
+
+    /// Shows that a snapshot is saved. Not yet verified: see [`SnapshotReceipt::verify`].
+    pub async fn snapshot_receipt(&self, number: u64) -> Result<SnapshotReceipt, Error> {
+        self.json(self.get(&format!("/v1/snapshots/{number}/receipt"))).await
     }
 
     /// The newest saved snapshot, behind the read barrier.

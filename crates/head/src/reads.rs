@@ -218,7 +218,13 @@ impl Reads {
         // A final answer needs no barrier, so history is asked first.
         match (read.transfer(), &read.request) {
             (Some(id), _) if in_history < MAX_WAITING_READS => self.look_up(read, id, from, out),
-            (Some(_), _) => out.reply(read.ticket, Reply::Failed(Failure::Busy)),
+            (None, &Request::SnapshotReceipt { snapshot }) if in_history < MAX_WAITING_READS => {
+                let (at, holds) = (from.evidence.horizon, from.holds.to_vec());
+                self.ask_history(read, Lookup::Snapshot { snapshot, at, holds }, out);
+            }
+            (Some(_), _) | (None, Request::SnapshotReceipt { .. }) => {
+                out.reply(read.ticket, Reply::Failed(Failure::Busy))
+            }
             (None, Request::ExecutedBalance { .. }) if !mutant("all-reads-ask-peers") => {
                 queue_up(&mut self.local, read, out)
             }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::{Horizon, Status};
 use headwater_format::{
     Account, AccountProof, AccountReceipt, Address, Answer, Asset, Certificate, Entry, EntryId,
-    Hash, Page, PublicKey, Receipt, TransferId,
+    Hash, Page, PublicKey, Receipt, SnapshotReceipt, TransferId,
 };
 use headwater_state::OpenOffer;
 use headwater_store::{Caller, Party};
@@ -138,6 +138,10 @@ pub enum Request {
     CloseFrom {
         least_snapshot: u64,
     },
+    /// Proof that a snapshot is saved. It passes no barrier, and needs no peer.
+    SnapshotReceipt {
+        snapshot: u64,
+    },
 }
 
 impl Request {
@@ -193,6 +197,8 @@ pub enum Reply {
         round: u64,
         value: ReadValue,
     },
+    /// None if the headers that prove it are not at hand.
+    SnapshotReceipt(Option<Box<SnapshotReceipt>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::{Condition, ErrorCode};
 use headwater_client::{Client, Error};
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
-use headwater_format::{AppliedRound, Manifest, encoded_len};
+use headwater_format::limits::MAX_OPEN_ROUNDS;
+use headwater_format::{AppliedRound, BadReceipt, Header, Manifest, encoded_len};
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Thinning;
 use serde::Serialize;
@@ -17,8 +18,9 @@ use tracing::{info, warn};
 
 use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
+use crate::saved::require_saved;
 use crate::source::{fetch_rounds, newest_saved};
-use crate::trust::{Settled, settlement};
+use crate::trust::{Settled, settled_header, settlement};
 
 /// Rounds are written once they are this large or this old.
 const FILE_BYTES: usize = 16 << 20;
@@ -31,6 +33,10 @@ pub struct Archiver {
     ledger: Option<LedgerClient>,
     archive: Archive,
     chain: Chain,
+    /// No later round is written, as it is only certified so far.
+    proven_saved: u64,
+    /// As the main ledger last showed it.
+    settled: Option<Header>,
     unwritten: Vec<AppliedRound>,
     unwritten_bytes: usize,
     written_at: Instant,
@@ -89,6 +95,8 @@ impl Archiver {
             client: client.for_head(head),
             ledger,
             archive,
+            proven_saved: chain.after(),
+            settled: None,
             chain,
             unwritten,
             unwritten_bytes: 0,
@@ -101,13 +109,22 @@ impl Archiver {
     /// Takes all that was saved before the call. If the member cannot tell what that is, it takes
     /// what there is, and fails. Cancel-safe.
     pub async fn catch_up(&mut self) -> Result<()> {
-        self.follow_once().await?;
+        self.settled = settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
+        let has_settled = self.follow_once().await?;
         ensure!(
             self.client.status().await?.member.membership
                 != headwater_client::api::Membership::Left,
             "this firm has left the head, so the archive ends where all agreed on that: get any later snapshots from a member"
         );
         let newest = newest_saved(&self.client).await;
+        // That has given the member time to see the settlement too.
+        if let Some(last) = self.settled.as_ref().map(|it| it.number) {
+            ensure!(
+                has_settled || self.follow_once().await?,
+                "the head has settled on snapshot {last}, and this member does not say so: try \
+                 again, or use another"
+            );
+        }
         let newest = newest.context("the archive may lack the newest snapshots: run this again")?;
         while self.chain.after() < newest {
             let has_moved = self.take_more(true).await?;
@@ -116,7 +133,7 @@ impl Archiver {
                 "the member has no certificate for snapshot {newest} yet: run this again"
             );
         }
-        Ok(())
+        self.prove_taken().await
     }
 
     /// Takes rounds until the head has settled, and outlasts the member's absences. Cancel-safe.
@@ -126,7 +143,7 @@ impl Archiver {
             match self.follow_once().await {
                 Ok(true) => return self.catch_up().await,
                 Ok(false) => is_away = false,
-                Err(error) if error.downcast_ref().is_some_and(Error::is_transient) => {
+                Err(error) if may_pass(&error) => {
                     if !std::mem::replace(&mut is_away, true) {
                         warn!(why = format!("{error:#}"), "cannot read history; still trying");
                     }
@@ -168,6 +185,10 @@ impl Archiver {
             self.chain = Chain::new(self.archive.manifest(), status.history_from - 1);
         }
         while self.chain.after() < status.saved && self.take_more(false).await? {}
+        if is_settled {
+            self.settled = settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
+        }
+        self.prove_taken().await?;
         if !is_settled {
             return Ok(false);
         }
@@ -187,6 +208,25 @@ impl Archiver {
         );
         self.archive.settle(certificate, time_ms)?;
         Ok(true)
+    }
+
+    /// Has the member show that all the rounds so far are saved.
+    async fn prove_taken(&mut self) -> Result<()> {
+        while let Some(last) = self.chain.last().map(Header::reference)
+            && last.number > self.proven_saved
+        {
+            let (manifest, settled) = (self.archive.manifest(), self.settled.as_ref());
+            let Err(error) = require_saved(&self.client, manifest, settled, last).await else {
+                self.proven_saved = last.number;
+                break;
+            };
+            // The proof may be by the members of a manifest that only the next rounds lead to.
+            let is_ahead = matches!(error.downcast_ref(), Some(BadReceipt::LaterManifest));
+            if !is_ahead || !self.take_more(true).await? {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// False if the member had nothing more.
@@ -212,6 +252,9 @@ impl Archiver {
             self.follow_amendments(&rounds).await?;
         }
         self.chain.extend(&rounds).context("the member sent false history")?;
+        // No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
+        self.proven_saved =
+            self.proven_saved.max(self.chain.after().saturating_sub(MAX_OPEN_ROUNDS));
         let has_moved = !rounds.is_empty();
         self.unwritten_bytes += encoded_len(&rounds);
         self.unwritten.extend(rounds);
@@ -234,14 +277,21 @@ impl Archiver {
     }
 
     fn write(&mut self) -> Result<()> {
-        if let Some((_, earlier)) = self.unwritten.split_last_mut() {
+        let saved = self.proven_saved.min(self.settled.as_ref().map_or(u64::MAX, |it| it.number));
+        let ends_file = |it: &AppliedRound| it.header.number <= saved && it.certificate.is_some();
+        if let Some(last) = self.unwritten.iter().rposition(ends_file) {
             let mut thinning = Thinning::default();
-            earlier.iter_mut().for_each(|round| thinning.apply(round));
-            self.archive.append(&self.unwritten)?;
-            info!(snapshot = self.chain.after(), "archived");
+            self.unwritten[..last].iter_mut().for_each(|round| thinning.apply(round));
+            self.archive.append(&self.unwritten[..=last])?;
+            info!(snapshot = self.unwritten[last].header.number, "archived");
+            self.added += self.unwritten.drain(..=last).len() as u64;
         }
-        self.added += self.unwritten.drain(..).len() as u64;
         (self.unwritten_bytes, self.written_at) = (0, Instant::now());
         Ok(())
     }
+}
+
+/// For a moment after a turn, an honest member has no proof by the new manifest's members.
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(Error::is_transient) || error.is::<BadReceipt>()
 }

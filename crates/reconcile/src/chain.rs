@@ -31,6 +31,10 @@ impl Chain {
         self.after
     }
 
+    pub(crate) fn last(&self) -> Option<&Header> {
+        self.last.as_ref()
+    }
+
     /// Takes all of `rounds`, or none. Returns the ids of each one's transfers.
     pub fn extend(&mut self, rounds: &[AppliedRound]) -> Result<Vec<Vec<TransferId>>> {
         let Some(AppliedRound { header, certificate, .. }) = rounds.last() else {

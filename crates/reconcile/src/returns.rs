@@ -10,7 +10,7 @@ use headwater_format::{AppliedRound, EntryId, HeaderRef, Offered};
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
 use crate::anchor::Anchor;
-use crate::trust::{Settled, settlement};
+use crate::trust::{Settled, settled_header, settlement};
 use crate::walk::walk_named_rounds;
 use crate::{Chain, Source, Trust};
 
@@ -38,13 +38,7 @@ impl Source {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
             Self::Archive(archive, ledger) => {
-                let (first, last) = self.snapshots().await?.into_inner();
-                ensure!(
-                    self.header(archive.manifest(), first).await?.0.version_number()
-                        < FIRST_VERSION_WITH_OFFERS,
-                    "the archive starts at snapshot {first}, so it cannot tell which earlier offers the \
-                     settlement gave back: ask a member, or end before the payout with --to {last}"
-                );
+                let last = *self.snapshots().await?.end();
                 let time_ms = match (archive.settled_ms()?, ledger) {
                     (None, Some(ledger)) => ledger.settled_ms(archive.manifest().head_id()).await?,
                     (stored, _) => stored,
@@ -94,8 +88,14 @@ impl Source {
         party: Party,
         last: u64,
     ) -> Result<(Vec<Offered>, Option<HeaderRef>)> {
-        let mut chain =
-            Chain::new(&self.manifest().await?, self.snapshots().await?.start().saturating_sub(1));
+        let (manifest, first) = (self.manifest().await?, *self.snapshots().await?.start());
+        ensure!(
+            self.header(&manifest, first).await?.0.version_number() < FIRST_VERSION_WITH_OFFERS,
+            "the history at hand starts at snapshot {first}, so it cannot tell which earlier offers \
+             the settlement gave back: use a whole history, or your own member with --own-member, \
+             or end before the payout with --to {last}"
+        );
+        let mut chain = Chain::new(&manifest, first.saturating_sub(1));
         let (mut open, mut end) = (OpenOffers::default(), None);
         while chain.after() < last {
             let mut rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
@@ -136,8 +136,9 @@ impl OpenOffers {
 async fn settled(client: &Client, trust: &Trust) -> Result<Option<Settled>> {
     // It ends a period too. A follower's own status may not show the settlement yet.
     let horizon = client.horizon(0).await?;
-    if !horizon.is_settled {
+    let trusted = (&trust.manifest, trust.ledger.as_ref());
+    if !horizon.is_settled && settled_header(trusted).await?.is_none() {
         return Ok(None);
     }
-    settlement(client, (&trust.manifest, trust.ledger.as_ref()), horizon.snapshot).await.map(Some)
+    settlement(client, trusted, horizon.snapshot).await.map(Some)
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, ErrorCode, LedgerStatus, MAX_LIMIT, SnapshotsQuery};
+use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
 use headwater_ledger_net::LedgerClient;
@@ -35,7 +35,17 @@ pub struct Backing {
     pub descent: Option<Box<Descent>>,
 }
 
+/// How the main ledger stands now.
+pub(crate) struct Pace {
+    pub final_height: u64,
+    pub block_ms: u64,
+}
+
 impl Source {
+    pub(crate) fn is_other_firms(&self) -> bool {
+        matches!(self, Self::Member(_, trust) if !trust.is_own_member)
+    }
+
     pub async fn manifest(&self) -> Result<Manifest> {
         match self {
             Self::Member(_, trust) => Ok(trust.manifest.clone()),
@@ -58,11 +68,19 @@ impl Source {
         Ok(if first <= 1 { 0..=last } else { first..=last })
     }
 
-    /// If the source knows how the main ledger stands now.
-    pub(crate) async fn ledger(&self) -> Result<Option<LedgerStatus>> {
-        let Self::Member(client, _) = self else { return Ok(None) };
-        let ledger = client.status().await?.member.ledger;
-        Ok(ledger.filter(|it| !it.is_lost))
+    /// None for an archive, or if only another firm's member could say.
+    pub(crate) async fn ledger_pace(&self) -> Result<Option<Pace>> {
+        Ok(match self {
+            Self::Member(_, Trust { ledger: Some(ledger), .. }) => {
+                let info = ledger.info().await?;
+                Some(Pace { final_height: info.final_height, block_ms: info.config.block_ms })
+            }
+            Self::Member(client, Trust { is_own_member: true, .. }) => {
+                let seen = client.status().await?.member.ledger.filter(|it| !it.is_lost);
+                seen.map(|it| Pace { final_height: it.final_height, block_ms: it.block_ms })
+            }
+            _ => None,
+        })
     }
 
     /// Checked, and so is its backing, which header 0 does not need.

@@ -15,7 +15,6 @@ use headwater_store::Party;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::{Instant, sleep};
 
 use crate::anchor::Anchor;
 use crate::edge::{Edge, member_of};
@@ -23,9 +22,12 @@ use crate::ending::{Ending, PaidOut, UNKNOWN_MS, undated_settlement};
 use crate::holder::{Holder, Holding};
 use crate::lines::{Line, lines_at_end};
 use crate::period::{Cover, Stamp, Timeline};
+use crate::reach::reach;
 use crate::render::Sheet;
 use crate::returns::Returns;
-use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
+use crate::saved::require_saved;
+use crate::source::{Backing, Pace, Source};
+use crate::trust::settled_header;
 use crate::walk::pages_of_feed;
 
 /// Summing this many snapshots takes no longer than asking for a balance.
@@ -39,7 +41,7 @@ pub enum Bound {
 }
 
 impl Bound {
-    fn time(self) -> Option<Timestamp> {
+    pub(crate) fn time(self) -> Option<Timestamp> {
         match self {
             Self::Snapshot(_) => None,
             Self::Time(time) => Some(time),
@@ -96,6 +98,8 @@ pub struct Statement {
     /// If the head has settled on the closing snapshot: the part of the time since that it covers.
     aftermath_ms: Option<Range<u64>>,
     times: [Option<Timestamp>; 2],
+    /// It opens wherever another firm's member says that its history starts.
+    member_chose_start: bool,
 }
 
 #[serde_as]
@@ -137,6 +141,11 @@ impl Statement {
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
         let anchor = Arc::new(Anchor::new(&source, &manifest, [&opening, &closing]).await?);
+        if let Source::Member(client, trust) = &source {
+            let settled = settled_header((&manifest, trust.ledger.as_ref())).await?;
+            require_saved(client, &manifest, settled.as_ref(), closing.0.reference()).await?;
+        }
+        let member_chose_start = from.is_none() && first > 0 && source.is_other_firms();
         let (unit, times) = (Unit::coin(), [from, to].map(|it| it.and_then(Bound::time)));
         Ok(Self {
             source,
@@ -149,6 +158,7 @@ impl Statement {
             closing,
             aftermath_ms,
             times,
+            member_chose_start,
         })
     }
 
@@ -275,11 +285,8 @@ impl Statement {
         }
         let first = *self.source.snapshots().await?.start();
         if let Source::Member(client, trust) = &self.source
-            && if first == 0 {
-                trust.is_own_member && opening.number > FEW_SNAPSHOTS
-            } else {
-                given.own.is_none()
-            }
+            && trust.is_own_member
+            && if first == 0 { opening.number > FEW_SNAPSHOTS } else { given.own.is_none() }
         {
             // The empty head may be nearer than any balance.
             let farthest = if first == 0 { 2 * opening.number } else { u64::MAX };
@@ -299,10 +306,20 @@ impl Statement {
             walking.await?;
             return Ok((sum, Basis::History));
         }
+        let or_else = match self.source.is_other_firms() {
+            true => ", or use an archive, or add --own-member if the member is your own",
+            false => "",
+        };
+        ensure!(
+            !self.member_chose_start,
+            "the member's history starts at snapshot {}: give --from, and the balance there with \
+             --opening-balance{or_else}",
+            opening.number
+        );
         let lacks = |option| {
             format!(
                 "the history at hand does not start at snapshot 1, so it cannot tell the balance \
-                 at snapshot {}: give it with {option}, from the statement before",
+                 at snapshot {}: give it with {option}, from the statement before{or_else}",
                 opening.number
             )
         };
@@ -375,63 +392,18 @@ impl Statement {
     }
 }
 
-/// The source's snapshots, and a time before which none is still to come. This machine's clock and
-/// the member's own view prove no such time: that takes a later snapshot, or every member's word.
-async fn reach(
-    source: &Source,
-    manifest: &Manifest,
-    from: Option<Bound>,
-    to: Option<Bound>,
-) -> Result<(RangeInclusive<u64>, u64)> {
-    let mut kept = source.snapshots().await?;
-    let Source::Member(client, trust) = source else {
-        let is_whole = source.settled_on().await? == Some(*kept.end());
-        return Ok((kept, if is_whole { u64::MAX } else { 0 }));
-    };
-    let advice =
-        "no statement was made: try again, ask another member, or give a snapshot number as --to";
-    let (mut whole_until_ms, deadline) = (0, Instant::now() + CURRENT_PATIENCE);
-    while let Some(time) = to.and_then(Bound::time).or(from.and_then(Bound::time))
-        && whole_until_ms < ceiling_ms(time)
-        && !timeline(source, manifest, kept.clone()).await?.has_passed(ceiling_ms(time)).await?
-    {
-        let is_far_off = Timestamp::now() + CURRENT_PATIENCE < time;
-        // A word binds the members' seals, so none is asked for that is not needed.
-        let until_ms = if is_far_off { 0 } else { ceiling_ms(time) };
-        let horizon = match client.horizon(until_ms).await {
-            Err(error) if error.is_transient() => None,
-            asked => Some(asked?),
-        };
-        kept = source.snapshots().await?;
-        if let Some(horizon) = horizon {
-            kept = *kept.start()..=horizon.snapshot.max(*kept.end());
-            whole_until_ms = trust.whole_until_ms(client, &horizon).await?;
-        }
-        if is_far_off || whole_until_ms >= ceiling_ms(time) {
-            break;
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{advice}: the member cannot tell whether more than snapshot {} is to come before \
-             {time}, as not every member has signed that its clock is past that",
-            kept.end()
-        );
-        sleep(CURRENT_PAUSE).await;
-    }
-    if to.is_none_or(|to| matches!(to, Bound::Snapshot(number) if number > *kept.end())) {
-        let newest = newest_saved(client).await.context(advice)?;
-        kept = *source.snapshots().await?.start()..=newest;
-    }
-    Ok((kept, whole_until_ms))
-}
-
-async fn timeline(
+pub(crate) async fn timeline(
     source: &Source,
     manifest: &Manifest,
     kept: RangeInclusive<u64>,
 ) -> Result<Timeline<impl AsyncFn(u64) -> Result<Stamp>>> {
     let stamp = async |number| Ok(Stamp::from(&source.header(manifest, number).await?.0));
-    Timeline::new(*kept.start().max(&1)..kept.end() + 1, ceiling_ms(Timestamp::now()), stamp).await
+    Timeline::new(
+        *kept.start().max(&1)..kept.end().saturating_add(1),
+        ceiling_ms(Timestamp::now()),
+        stamp,
+    )
+    .await
 }
 
 /// The opening and closing snapshots, and those with doubtful times. It never narrows a period: that
@@ -459,9 +431,9 @@ async fn locate(
 
     let mut timeline = timeline(source, manifest, kept.clone()).await?;
     let now_ms = ceiling_ms(Timestamp::now());
-    if let Some(ledger) = source.ledger().await? {
-        timeline.present = Some(Stamp::present(now_ms, ledger.final_height));
-        timeline.block_ms = Some(ledger.block_ms);
+    if let Some(Pace { final_height, block_ms }) = source.ledger_pace().await? {
+        timeline.present = Some(Stamp::present(now_ms, final_height));
+        timeline.block_ms = Some(block_ms);
     }
     // An idle head makes no snapshot that would show it.
     let latest_ms = ceiling_ms(latest);
@@ -477,7 +449,7 @@ async fn locate(
     Ok((edge(from, snapshots.start, opening)?, edge(to, snapshots.end, closing)?, doubtful))
 }
 
-fn ceiling_ms(time: Timestamp) -> u64 {
+pub(crate) fn ceiling_ms(time: Timestamp) -> u64 {
     u128::try_from(time.as_nanosecond()).unwrap_or(0).div_ceil(1_000_000) as u64
 }
 

@@ -2,14 +2,20 @@
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_format::{HeaderRef, Manifest};
+use headwater_format::{Header, HeaderRef, Manifest};
 use headwater_ledger_net::LedgerClient;
+
+use crate::saved::require_saved;
+
+pub(crate) const NEEDS_LEDGER: &str =
+    "only the main ledger can show that: set --ledger or HEADWATER_LEDGER_URL";
 
 pub struct Trust {
     /// The newest, from the reader's own copy.
     pub manifest: Manifest,
     pub ledger: Option<LedgerClient>,
-    /// It is believed when it says in which rounds a party moved. At any other, all rounds are read.
+    /// It is believed on what no header states: in which rounds a party moved, what came of history
+    /// that is gone, and which snapshot is the newest.
     pub is_own_member: bool,
 }
 
@@ -19,8 +25,16 @@ pub(crate) struct Settled {
     pub time_ms: Option<u64>,
 }
 
+/// The header on which the main ledger, if there is one to ask, has settled the head for good.
+pub(crate) async fn settled_header(
+    (manifest, ledger): (&Manifest, Option<&LedgerClient>),
+) -> Result<Option<Header>> {
+    let Some(ledger) = ledger else { return Ok(None) };
+    Ok(ledger.settled_header(manifest.head_id()).await?)
+}
+
 /// For a member which says that the head has settled on `snapshot`. Only the main ledger shows
-/// that, or a certificate in which every member has agreed to the end.
+/// that, or a saved snapshot in which every member has agreed to the end.
 pub(crate) async fn settlement(
     client: &Client,
     (manifest, ledger): (&Manifest, Option<&LedgerClient>),
@@ -31,9 +45,11 @@ pub(crate) async fn settlement(
         let certificate = client.snapshot(snapshot).await?;
         ensure!(
             certificate.header.last && certificate.verify(manifest).is_ok(),
-            "{said}, and only the main ledger can show that: set --ledger or HEADWATER_LEDGER_URL"
+            "{said}, and {NEEDS_LEDGER}"
         );
-        return Ok(Settled { header: certificate.header.reference(), time_ms: None });
+        let header = certificate.header.reference();
+        require_saved(client, manifest, None, header).await?;
+        return Ok(Settled { header, time_ms: None });
     };
     let header = ledger.settled_header(manifest.head_id()).await?.with_context(|| {
         format!("{said}, and the main ledger does not: try again, or use another member")

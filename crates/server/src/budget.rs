@@ -160,9 +160,9 @@ impl Budget {
             | Question::Page { .. } => take(&self.questions, DEAR_QUESTION).await,
             // The rest need no peer, or none for a final answer. So they must not queue behind reads
             // that a stall holds up.
-            Question::Lookup { .. } | Question::Receipt { .. } => {
-                take(&self.lookups, DEAR_QUESTION).await
-            }
+            Question::Lookup { .. }
+            | Question::Receipt { .. }
+            | Question::SnapshotReceipt { .. } => take(&self.lookups, DEAR_QUESTION).await,
             Question::ExecutedBalance { .. } => take(&self.saved_balances, 1).await,
             _ => take(&self.statuses, 1).await,
         }

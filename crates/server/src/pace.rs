@@ -115,6 +115,9 @@ pub fn cost_of(reply: &Reply, db: &Database) -> Duration {
         Reply::Receipt(Ok(receipt)) if receipt.snapshot.links.len() as u64 >= MAX_OPEN_ROUNDS => {
             FAR_RECEIPT
         }
+        Reply::SnapshotReceipt(Some(it)) if it.snapshot.links.len() as u64 >= MAX_OPEN_ROUNDS => {
+            FAR_RECEIPT
+        }
         _ => Duration::ZERO,
     }
 }

@@ -5,8 +5,8 @@ use std::{io, sync::Arc};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     AccountProof, AccountReceipt, Ancestor, Answer, Body, Certificate, Flaw, Hash, Header,
-    HeaderProof, Hold, Invalid, Receipt, Refusal, Rejection, Snapshots, Transfer, TransferId,
-    Venue, check_shape,
+    HeaderProof, Hold, Invalid, Receipt, Refusal, Rejection, SnapshotReceipt, Snapshots, Transfer,
+    TransferId, Venue, check_shape,
 };
 use headwater_mutants::mutant;
 
@@ -218,6 +218,22 @@ impl Database {
             false => self.saved_header(number),
         };
         Ancestor::path((from, to), header).collect()
+    }
+
+    /// None unless what shows `snapshot` saved is at hand.
+    pub fn snapshot_receipt(
+        &self,
+        snapshot: u64,
+        at: Horizon,
+        holds: Vec<Hold>,
+    ) -> io::Result<Option<SnapshotReceipt>> {
+        if snapshot > at.saved {
+            return Ok(None);
+        }
+        let assemble =
+            |it: &SavedUpTo| SnapshotReceipt::assemble(snapshot, it.lasting(holds, at), it);
+        let receipt = self.prove(snapshot, at, assemble)?;
+        Ok(receipt.filter(|it| snapshot == 0 || shows_saved(&it.snapshot, &it.holds, at)))
     }
 
     /// None if history lacks something that `assemble` asks for.

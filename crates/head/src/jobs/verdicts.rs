@@ -105,7 +105,17 @@ pub(crate) enum Lookup {
         is_leavers: bool,
     },
     /// Shows that `snapshot`, under whose header the proof is, has been saved.
-    Account { proof: Box<AccountProof>, snapshot: u64, at: Horizon, holds: Vec<Hold> },
+    Account {
+        proof: Box<AccountProof>,
+        snapshot: u64,
+        at: Horizon,
+        holds: Vec<Hold>,
+    },
+    Snapshot {
+        snapshot: u64,
+        at: Horizon,
+        holds: Vec<Hold>,
+    },
 }
 
 /// A reply with a proof, or else what a look-up says.
@@ -132,6 +142,10 @@ impl Lookup {
                     return Ok(Ok(Reply::Receipt(Ok(Box::new(receipt)))));
                 }
                 db.verdict(id, bytes.as_deref(), skipped, at).map(Err)
+            }
+            Self::Snapshot { snapshot, at, holds } => {
+                let receipt = db.snapshot_receipt(snapshot, at, holds)?;
+                Ok(Ok(Reply::SnapshotReceipt(receipt.map(Box::new))))
             }
             Self::Account { proof, snapshot, at, holds } => {
                 let receipt = db.account_receipt(*proof, snapshot, at, holds)?;

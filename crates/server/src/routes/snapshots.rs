@@ -4,7 +4,8 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{AncestorsQuery, ErrorCode, SnapshotsQuery};
-use headwater_format::{Ancestor, Certificate};
+use headwater_format::{Ancestor, Certificate, SnapshotReceipt};
+use headwater_head::{Reply, Request};
 use headwater_store::Horizon;
 
 use crate::app::{App, Routes, Shared};
@@ -17,6 +18,7 @@ pub fn routes() -> Routes {
         .route("/v1/snapshots/latest", get(latest))
         .route("/v1/snapshots/{number}", get(by_number))
         .route("/v1/snapshots/{number}/ancestors", get(ancestors))
+        .route("/v1/snapshots/{number}/receipt", get(receipt))
         .route("/v1/history", get(history))
 }
 
@@ -27,6 +29,27 @@ async fn latest(State(app): Shared) -> Result<Json<Certificate>> {
 async fn by_number(State(app): Shared, Path(number): Path<u64>) -> Result<Json<Certificate>> {
     saved_through(&app, number).await?;
     app.certificate(number).await.map(Json)
+}
+
+async fn receipt(
+    State(app): Shared,
+    Path(snapshot): Path<u64>,
+) -> Result<Json<Box<SnapshotReceipt>>> {
+    saved_through(&app, snapshot).await?;
+    if snapshot > 0 {
+        // This tells history that is gone from history that is on its way.
+        app.read_history(move |db| db.saved_header(snapshot)).await?;
+    }
+    let receipt = app.ask(Request::SnapshotReceipt { snapshot }, |reply| match reply {
+        Reply::SnapshotReceipt(receipt) => Some(receipt),
+        _ => None,
+    });
+    let mut receipt = receipt.await?.ok_or_else(|| {
+        let message = "the headers that show it saved are not here yet: ask again";
+        Problem::new(ErrorCode::NotHereYet, message)
+    })?;
+    app.add_descent(&mut receipt.snapshot).await?;
+    Ok(Json(receipt))
 }
 
 /// Another member may have told the client of `last` a moment before this one knows that it is saved.
