@@ -82,13 +82,17 @@ fn write(path: &Path, lease: &(String, Renewal)) -> anyhow::Result<()> {
     let bytes = borsh::to_vec(lease)?;
     if read(path).is_none() {
         // A power cut leaves zeros in a file that was never synced, so the first write is.
-        let is_blank = || std::fs::read(path).is_ok_and(|it| it.iter().all(|byte| *byte == 0));
-        headwater_files::make_way(path, is_blank)?;
+        headwater_files::make_way(path, || is_own(path))?;
         return headwater_files::replace(path, bytes, headwater_files::Readers::OwnerOnly);
     }
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all(&bytes)?;
     Ok(file.set_len(bytes.len() as u64)?)
+}
+
+/// It may be a sound lease after all, as the read before this one may have failed in passing.
+fn is_own(path: &Path) -> bool {
+    read(path).is_some() || std::fs::read(path).is_ok_and(|it| it.iter().all(|byte| *byte == 0))
 }
 
 fn read(path: &Path) -> Option<(String, Renewal)> {
@@ -131,6 +135,7 @@ mod tests {
         for lease in ["a longer boot", "a boot"].map(|boot| (boot.to_owned(), renewal)) {
             write(&path, &lease).unwrap();
             assert_eq!(read(&path), Some(lease));
+            assert!(is_own(&path));
         }
     }
 }

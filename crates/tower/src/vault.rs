@@ -8,7 +8,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -55,18 +55,29 @@ fn checksum(bytes: &[u8]) -> Hash {
 /// A data folder that no other watchtower is using.
 pub(crate) struct Folder {
     path: PathBuf,
-    _locks: [Option<File>; 2],
+    locks: OnceLock<[Option<File>; 2]>,
 }
 
 impl Folder {
-    /// Writes nothing, if the folder is there.
+    /// Writes nothing, if the folder is there. A read error only puts the lock off until the vault
+    /// is opened, as guarding needs neither.
     pub fn lock(path: &Path) -> Result<Self> {
         if !path.is_dir() {
             create_folder(path, Readers::OwnerOnly)?;
         }
-        let folder = lock(path)?.context("the data folder has vanished")?;
-        let _locks = [Some(folder), lock(&path.join(CERTIFICATES_FILE))?];
-        Ok(Self { path: path.to_owned(), _locks })
+        let folder = Self { path: path.to_owned(), locks: OnceLock::new() };
+        match folder.take_locks() {
+            Err(error) if !error.is::<io::Error>() => Err(error),
+            _ => Ok(folder),
+        }
+    }
+
+    fn take_locks(&self) -> Result<()> {
+        if self.locks.get().is_none() {
+            let folder = lock(&self.path)?.context("the data folder has vanished")?;
+            let _ = self.locks.set([Some(folder), lock(&self.path.join(CERTIFICATES_FILE))?]);
+        }
+        Ok(())
     }
 
     /// The best certificate of all that can be read. The kit lags the vault, but outlives damage to it.
@@ -108,6 +119,7 @@ impl Vault {
     /// After a failed sync the page cache may show what the disk lacks, and syncing again does
     /// nothing. This run will vouch for what it has read, so it writes that to a new file.
     pub fn open(folder: &Folder, manifest: &Manifest) -> Result<Self> {
+        folder.take_locks()?;
         let mut memory = recall(&folder.path, manifest)?;
         folder.kit_certificate(manifest)?.inspect(|certificate| _ = memory.raise(certificate));
         let (path, old_path) = (folder.path.join(FILE), folder.path.join(CERTIFICATES_FILE));
@@ -242,6 +254,22 @@ mod tests {
             assert_eq!(std::fs::read_to_string(kept).unwrap(), name);
         }
         assert_eq!(folder.path().read_dir().unwrap().count(), 3);
+    }
+
+    #[test]
+    fn a_read_error_at_the_start_puts_off_the_lock_and_the_vault() {
+        let (folder, manifest) = (tempfile::tempdir().unwrap(), head(1).manifest);
+        let unreadable = folder.path().join(CERTIFICATES_FILE);
+        std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
+        let locked = Folder::lock(folder.path()).unwrap();
+        assert!(locked.best(&manifest).is_ok() && Vault::open(&locked, &manifest).is_err());
+
+        std::fs::remove_file(unreadable).unwrap();
+        let rival = Folder::lock(folder.path()).unwrap();
+        assert!(Vault::open(&locked, &manifest).is_err());
+        drop(rival);
+        Vault::open(&locked, &manifest).unwrap();
+        assert!(Folder::lock(folder.path()).is_err());
     }
 
     fn open(folder: &Path, head: &TestHead) -> Result<Vault> {
