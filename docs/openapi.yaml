@@ -1480,6 +1480,17 @@ components:
         close_held_by:
           description: Why this member would start no close by itself just now.
           enum: [replaced, unvouched, loading, postponed, null]
+        unheard:
+          description: >-
+            Set while a snapshot may have been saved that this node lacks, in a close too. It names
+            those that the node has not heard since it started.
+          type: [object, "null"]
+          required: [peers, watchtower]
+          properties:
+            peers: { type: array, items: { $ref: "#/components/schemas/Count" } }
+            watchtower: { type: boolean }
+        has_no_snapshot: { description: "It knows no more than the main ledger does, so its amounts may be far out of date.", type: boolean }
+        is_tower_out: { description: "It has a watchtower, which is not answering or is not ready.", type: boolean }
         close_waits_for_ledger:
           type: boolean
           description: A stall has reached the limit, but this member does not get through to the main ledger.

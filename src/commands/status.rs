@@ -223,6 +223,8 @@ fn money_rows(status: &Status, ledger: &LedgerStatus) -> [Row; 2] {
          not yet final, {} in withdrawals",
         with_assets(status.withdrawals_in_transit, |it| it.withdrawals_in_transit)
     );
+    let is_known = !status.has_no_snapshot || status.has_paid();
+    let in_transit = if is_known { in_transit } else { "not known: it has no snapshot yet".into() };
     [("fuel", format!("{fuel}: {reserve} for a dispute")), ("in transit", in_transit)]
 }
 

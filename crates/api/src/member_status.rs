@@ -119,6 +119,16 @@ pub struct Status {
     /// A stall has reached the limit, but the main ledger may be all that is missing.
     #[serde(default)]
     pub close_waits_for_ledger: bool,
+    /// Set while a snapshot may have been saved that this node lacks, in a close too.
+    #[serde(default)]
+    pub unheard: Option<Unheard>,
+    /// It knows no more than the main ledger does, so its amounts may be far out of date.
+    #[serde(default)]
+    #[borsh(skip)]
+    pub has_no_snapshot: bool,
+    /// It has a watchtower, which is not answering or is not ready.
+    #[serde(default)]
+    pub is_tower_out: bool,
     /// None at a lone node.
     pub group: Option<GroupStatus>,
 }
@@ -152,6 +162,13 @@ impl Lateness {
     pub fn cost_us(&self) -> u64 {
         self.by_us.saturating_mul(self.last_percent) / 100
     }
+}
+
+/// Those that a node has not heard since it started. If it names none, no mate vouches for the node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Unheard {
+    pub peers: Vec<usize>,
+    pub watchtower: bool,
 }
 
 impl Status {
@@ -193,7 +210,9 @@ impl Status {
     /// None while the node has no certificate to go by, as on an empty disk.
     pub fn known_exit_amount(&self) -> Option<u64> {
         let is_known = match self.membership {
-            Membership::Member => self.certified.is_some() || self.has_paid(),
+            Membership::Member => {
+                (self.certified.is_some() && !self.has_no_snapshot) || self.has_paid()
+            }
             Membership::Joining | Membership::Left => self.exit_snapshot.is_some(),
         };
         is_known.then_some(self.exit_amount)

@@ -4,7 +4,7 @@ mod outsiders;
 
 use headwater_api::{
     AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
-    Membership, Owed, PeerReport, Standing, Status,
+    Membership, Owed, PeerReport, Standing, Status, Unheard,
 };
 use headwater_format::{
     Amounts, Asset, Certificate, Entry, HeadAsset, HeadOnLedger, Header, Phase as LedgerPhase,
@@ -264,7 +264,8 @@ impl Report<'_> {
 
     /// Without the ledger nobody holds, and this member cannot tell whether its peers have it.
     fn may_blame(&self, peer: usize) -> bool {
-        self.ledger.is_current(self.out) || !self.links.is_linked(peer)
+        (self.ledger.is_current(self.out) || !self.links.is_linked(peer))
+            && !self.cannot_reach_the_end()
     }
 
     /// A node that has just started has no lease either, but has lost nothing.
@@ -321,8 +322,7 @@ impl Report<'_> {
         let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
         match self.life.phase() {
             Phase::Settled => Condition::Settled,
-            // With no disk to catch up on, it gets no nearer to the final snapshot than this.
-            _ if self.out.cannot_write() && self.has_given_up() => Condition::Settled,
+            _ if self.cannot_reach_the_end() => Condition::Settled,
             // `Settled` would draw clients to a node that can never have the final snapshot.
             _ if self.has_settled_without_it() => Condition::Halted,
             Phase::Closing { .. } => Condition::Closing,
@@ -357,7 +357,8 @@ impl Report<'_> {
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
         let hung = self.out.has_disk_hung().then_some("its disk has stopped answering");
         let unread = self.executor.cannot_load().then_some("it cannot read its data folder");
-        hung.or(unread).or(first.filter(|_| !self.life.is_closing()))
+        let stuck = self.cannot_reach_the_end().then_some("it cannot write to its disk");
+        hung.or(unread).or(stuck).or(first.filter(|_| !self.life.is_closing()))
     }
 
     pub fn status(&self) -> Status {
@@ -440,8 +441,36 @@ impl Report<'_> {
             closed_by: self.closed_by(),
             close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
             close_waits_for_ledger: waits && self.does_close_wait_for_ledger(),
+            unheard: self.unheard().filter(|_| is_member),
+            has_no_snapshot: self.has_no_snapshot(),
+            is_tower_out: self.votes.tower().is_out() && !is_settled,
             group: None,
         }
+    }
+
+    /// As a joiner's node, or one on a new disk, which has only the ledger's old certificate.
+    fn has_no_snapshot(&self) -> bool {
+        let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
+        let published = on_ledger.map_or(0, |head| head.certificate.number());
+        self.executor.executed() == 0
+            && self.votes.certificates().best_number() <= published
+            && !self.life.has_heard_peers()
+            && !mutant("count-by-the-ledgers-certificate")
+    }
+
+    /// With no disk to catch up on, it gets no nearer to the final snapshot.
+    fn cannot_reach_the_end(&self) -> bool {
+        self.out.cannot_write() && self.has_given_up() && !self.life.is_settled()
+    }
+
+    fn unheard(&self) -> Option<Unheard> {
+        // Nothing follows a header in which all have agreed to the end.
+        let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
+        let is_dropped = self.life.is_closing() && mutant("drop-doubts-in-a-close");
+        (self.may_lack_newest() && !has_ended && !is_dropped).then(|| Unheard {
+            peers: self.identity.peers().filter(|&peer| !self.links.has_synced(peer)).collect(),
+            watchtower: self.votes.tower().is_unheard(),
+        })
     }
 
     /// What the ledger holds of a head that it has closed.
@@ -493,7 +522,10 @@ impl Report<'_> {
             },
             exit_fuel_lacking,
             deposits_waiting: self.deposits_waiting().of(Asset::COIN),
-            deposits_uncredited: if has_paid { 0 } else { absorbed.saturating_sub(credited) },
+            deposits_uncredited: match has_paid || self.has_no_snapshot() || self.life.has_left() {
+                true => 0,
+                false => absorbed.saturating_sub(credited),
+            },
             window_blocks_left: match view.phase() {
                 Some(LedgerPhase::Closed { blocks_left, .. }) => Some(*blocks_left),
                 _ => None,

@@ -93,7 +93,7 @@ function cards(status) {
       recent.p50_ms === null
         ? { value: "–", note: "Nothing saved just now" }
         : { value: `${rough(recent.p50_ms)} ms`, note: `Median\np99: ${rough(recent.p99_ms)} ms` },
-    transit: ledger ? transit(status, ledger) : UNKNOWN,
+    transit: ledger && !isBlind(status) ? transit(status, ledger) : UNKNOWN,
     fuel: ledger ? fuel(ledger, isEnding) : UNKNOWN,
     disk: disk ? space(disk, status.history) : UNKNOWN,
   };
@@ -112,6 +112,11 @@ function inAllAssets(coins, assets, figureOf) {
   return [...(hasCoins ? [whole(coins)] : []), ...others].join(" and ");
 }
 
+/** Its figures would go by the main ledger's old certificate. */
+function isBlind(status) {
+  return status.has_no_snapshot && !hasPaid(status);
+}
+
 function payout(status, isEnding) {
   const { exit_amount, exit_snapshot, assets, fanout_pages, ledger, membership } = status;
   const value = inAllAssets(exit_amount, assets, (asset) => asset.exit_amount);
@@ -125,7 +130,7 @@ function payout(status, isEnding) {
   }
   const ending = ledger?.is_close_stale ? "Only if a contest lands" : "To be paid";
   const title = hasPaid(status) ? "Paid out" : isEnding ? ending : "If I left now";
-  if (!isKnown) return { title, ...UNKNOWN };
+  if (!isKnown || isBlind(status)) return { title, ...UNKNOWN };
   const otherOwners = `\nOther owners take ${counted(fanout_pages, "more transaction")} to pay.`;
   const note = `To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`;
   return { title, value, note, tone: ledger?.is_close_stale ? "bad" : "plain" };

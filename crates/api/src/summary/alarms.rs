@@ -1,7 +1,7 @@
 //! What is wrong at the operator's own end, whatever the head's condition.
 
-use super::{Tone, duration};
-use crate::{CloseHold, Condition, NodeRole, NodeStatus};
+use super::{Tone, duration, listed};
+use crate::{CloseHold, Condition, NodeRole, NodeStatus, Unheard};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Alarm {
@@ -25,6 +25,14 @@ impl NodeStatus {
         }
         if status.is_released() {
             return alarms;
+        }
+        let is_closing = status.condition == Condition::Closing && !self.has_paid();
+        if let Some(advice) = self.doubt_in_words().filter(|_| is_closing) {
+            add(Tone::Bad, "it may lack the newest snapshot", &advice);
+        }
+        if status.condition == Condition::Settled && status.obstacle.is_some() {
+            let advice = "This node may be unable to show the final snapshot: ask another.";
+            add(Tone::Bad, "this node is held up", advice);
         }
         if self.has_lost_ledger() {
             add(Tone::Bad, "the main ledger is lost", &self.ledger_advice());
@@ -84,7 +92,8 @@ impl NodeStatus {
         if let Some(why) = why_old {
             add(Tone::Warn, "its figures are old", &format!("History: {why}."));
         }
-        if group.is_some_and(|group| group.is_tower_out) {
+        // Until a close, that stalls a lone node, and is named as the cause.
+        if group.map_or(status.is_tower_out && is_closing, |group| group.is_tower_out) {
             let advice = "The watchtower is not answering, or is not ready.";
             add(Tone::Warn, "the watchtower is out", advice);
         }
@@ -93,6 +102,19 @@ impl NodeStatus {
             add(Tone::Warn, "the group has no slack", advice);
         }
         alarms
+    }
+
+    fn doubt_in_words(&self) -> Option<String> {
+        let Unheard { peers, watchtower } = self.member.unheard.as_ref()?;
+        let tower = watchtower.then(|| "its watchtower".to_owned());
+        let names =
+            Vec::from_iter(tower.into_iter().chain(peers.iter().map(|&it| self.name_of(it))));
+        let names =
+            if names.is_empty() { "its group's other nodes".into() } else { listed(&names) };
+        Some(format!(
+            "Since it started, this node has not heard from {names}. If it has lost data, a later \
+             snapshot may be there, which counts only if it reaches the main ledger within the window."
+        ))
     }
 
     fn stale_close(&self) -> Option<(&'static str, String)> {

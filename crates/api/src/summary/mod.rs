@@ -130,7 +130,11 @@ impl NodeStatus {
     pub fn close_in_words(&self) -> Option<String> {
         let held = self.member.ledger.as_ref().filter(|it| !it.is_close_stale)?.closed_on?;
         let verb = if self.has_paid() { "paid by" } else { "holds" };
-        Some(format!("The main ledger {verb} snapshot {held}, and this member has no later one."))
+        let later = match self.member.unheard {
+            Some(_) => "this node cannot tell whether a later one was saved",
+            None => "this member has no later one",
+        };
+        Some(format!("The main ledger {verb} snapshot {held}, and {later}."))
     }
 
     fn state(&self) -> (Tone, &'static str, String) {
@@ -292,7 +296,7 @@ impl NodeStatus {
             (Some(blocks), _) => (
                 Tone::Warn,
                 format!("The contest window ends in {}", left(blocks)),
-                "Keep this node or its watchtower running. Congested blocks do not count.".into(),
+                format!("{} Congested blocks do not count.", self.who_must_guard()),
             ),
             (None, Some(_)) if status.condition == Condition::Closing => return None,
             (None, Some((member, blocks))) if member == status.member => (
@@ -316,6 +320,14 @@ impl NodeStatus {
             (None, None) => return None,
         };
         Some(Countdown { tone, title, note })
+    }
+
+    fn who_must_guard(&self) -> &'static str {
+        match &self.member {
+            it if it.is_released() => "This firm has nothing to contest.",
+            it if it.is_tower_out => "Keep this node running, and bring its watchtower back.",
+            _ => "Keep this node or its watchtower running.",
+        }
     }
 
     pub fn few_named(&self, members: &[usize]) -> String {

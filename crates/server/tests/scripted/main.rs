@@ -14,5 +14,6 @@ mod rig;
 mod sharing;
 mod stale_deposits;
 mod submitting;
+mod summaries;
 mod useless_replies;
 mod withdrawals;

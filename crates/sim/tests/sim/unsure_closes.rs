@@ -214,3 +214,36 @@ fn a_node_whose_mates_have_gone_on_without_it_closes_only_on_a_named_snapshot() 
     assert_script_catches("obey-with-no-mate", script);
     assert_script_catches("trust-a-silent-witness", script);
 }
+
+#[test]
+fn its_status_keeps_that_doubt_through_a_close() {
+    assert_script_catches("drop-doubts-in-a-close", || {
+        let mut world = restored_without_the_watchtower()?;
+        world.reply_to(1, Request::CloseFrom { least_snapshot: 0 })?;
+        world.run_blocks(3)?;
+        let status = world.status_of(0)?;
+        assert_eq!((status.condition, status.is_tower_out), (Condition::Closing, true));
+        assert!(status.unheard.is_some_and(|it| it.watchtower));
+        world.heal(Fault::TowerDown { node: 0 })?;
+        world.run_blocks(3)?;
+        let status = world.status_of(0)?;
+        assert_eq!((status.unheard, status.is_tower_out), (None, false));
+        Ok(())
+    });
+}
+
+#[test]
+fn on_a_new_disk_with_its_peers_away_it_gives_no_figures() {
+    assert_script_catches("count-by-the-ledgers-certificate", || {
+        let mut world =
+            World::funded(Setup { members: 2, groups: 0, towers: 0, ..impatient() }, 1)?;
+        assert!(world.status_of(0)?.known_exit_amount().is_some());
+        (0..2).for_each(|node| world.crash(node, false));
+        world.wipe(0)?;
+        world.run_blocks(3)?;
+        let status = world.status_of(0)?;
+        assert_eq!(status.known_exit_amount(), None);
+        assert_eq!(status.ledger.map(|it| it.deposits_uncredited), Some(0));
+        Ok(())
+    });
+}
