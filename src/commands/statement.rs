@@ -114,12 +114,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn source(args: &Args) -> Result<Source> {
     if let Some(folder) = &args.archive {
         let (archive, given) =
-            (Archive::open(folder)?, args.manifest.as_deref().map(read_manifest));
+            (Archive::open(folder)?, args.manifest.as_deref().map(read_manifest).transpose()?);
         let its = archive.manifest();
         ensure!(
-            given.transpose()?.is_none_or(|it| it.includes(its) || its.includes(&it)),
+            given.as_ref().is_none_or(|it| it.includes(its) || its.includes(it)),
             "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
         );
+        given.iter().try_for_each(|it| archive.require_led_to_by(it))?;
         return Ok(Source::Archive(archive, args.ledger.client_if_given()?));
     }
     let client = args.node.client()?;

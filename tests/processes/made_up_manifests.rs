@@ -52,6 +52,22 @@ async fn a_manifest_that_one_member_has_made_up_enters_no_archive_and_proves_no_
     assert_fails(root, &at(&net, &liar.url, &rekey), "the main ledger does not show");
 }
 
+#[tokio::test]
+async fn an_archive_with_a_made_up_manifest_gives_no_statement() {
+    let net = Net::funded(spec(2)).await;
+    let (root, honest) = (net.root(), net.plan().member(member(0)).api_url());
+    let archived = run(root, &at(&net, &honest, "archive save archive"))["last"].as_u64().unwrap();
+    net.send(0, 1, 5).await;
+    let (made_up, round) = coup(&net, archived).await;
+    let (name, part) = headwater_store::encode_part(&[round]).unwrap();
+    std::fs::write(root.join(format!("archive/{name}")), part).unwrap();
+    std::fs::write(root.join("archive/manifest.json"), headwater_files::pretty_json(&made_up))
+        .unwrap();
+    let statement =
+        format!("statement {} --archive archive {}", net.address(member(1)), net.naming());
+    assert_fails(root, &statement, "does not prove it");
+}
+
 /// An amendment has added `euro`, with 2 decimals. The payer has the first manifest, and no ledger.
 pub async fn cannot_change_an_assets_decimals(net: &Net, euro: Asset) {
     let (client, liar) = (net.client(member(0)).unwrap(), Liar::start(net).await);

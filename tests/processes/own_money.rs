@@ -103,7 +103,7 @@ async fn an_owner_has_only_its_plain_address_and_the_accounts_that_are_listed() 
 
     lose_history(&net).await;
     let (period, expected) = (trade().await, [["1000039", "550"], ["1000041", "600"]]);
-    assert_eq!(ends(&check(&format!("{period} {node}"), "member")), expected);
+    assert_eq!(ends(&check(&format!("{period} {node} --own-member"), "member")), expected);
     run(&at, &format!("archive save books {node}"));
     let archived = format!("{period} --archive books");
     assert_fails(&at, &format!("statement {whose} {archived}"), "--opening-balance");

@@ -95,7 +95,11 @@ async fn statements_archives_and_the_payout_agree() {
     tokio::time::sleep(Duration::from_millis(2)).await;
     let middle = spend(&net, desk, vec![Output::new(200, peer)]).await;
     run(&at, &format!("archive save books {node}"));
-    let follow = format!("archive save {} --follow {node}", at.join("books").display());
+    let follow = format!(
+        "archive save {} --follow {node} --ledger {}",
+        at.join("books").display(),
+        net.plan().ledger_url()
+    );
     let subscriber = background(&follow.split(' ').collect::<Vec<_>>(), &at.join("archive.log"));
     spend(&net, desk, vec![Output { to_main_ledger: true, ..Output::new(5, own) }]).await;
 

@@ -7,6 +7,12 @@ use headwater_format::{Certificate, HeadId, Manifest};
 #[derive(Debug, Clone)]
 pub struct ShownManifest(pub(crate) Manifest);
 
+impl From<Manifest> for ShownManifest {
+    fn from(shown: Manifest) -> Self {
+        Self(shown)
+    }
+}
+
 impl ShownManifest {
     pub fn head_id(&self) -> HeadId {
         self.0.head_id()

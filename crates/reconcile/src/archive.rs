@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use headwater_client::ShownManifest;
 use headwater_files::{
     Found, Readers, SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json, read_json,
     read_manifest, replace, write_new,
@@ -98,6 +99,27 @@ impl Archive {
     pub(crate) fn amend(&mut self, later: Manifest) -> Result<()> {
         replace(&self.folder.join(MANIFEST_FILE), pretty_json(&later), Readers::Anyone)?;
         self.manifest = later;
+        Ok(())
+    }
+
+    /// Fails unless its own certificates lead from `trusted` to the manifest of its last snapshot.
+    /// Anyone can write a later manifest that keeps the head's id.
+    pub fn require_led_to_by(&self, trusted: &Manifest) -> Result<()> {
+        let (Some(snapshots), false) = (self.snapshots(), trusted.includes(&self.manifest)) else {
+            return Ok(());
+        };
+        let wanted = self.last_certificate()?.header.edition();
+        let (shown, mut proven) = (ShownManifest::from(self.manifest.clone()), trusted.clone());
+        let mut after = snapshots.start() - 1;
+        while proven.edition() < wanted {
+            let rounds = self.rounds_after(after)?;
+            let last = rounds.last().context(
+                "the archive has a later manifest, and does not prove it: give the one that \
+                 `headwater amend fetch` writes",
+            )?;
+            after = last.header.number;
+            proven = shown.proven_by(&proven, rounds.iter().flat_map(|it| &it.certificate));
+        }
         Ok(())
     }
 

@@ -113,7 +113,7 @@ async fn a_statement_is_of_a_sub_account_or_of_all_of_them() {
     };
     // The second time, the opening balance comes from the member's present one.
     for (anns, desks, all) in [(100, 0, 100), (197, 20, 4220)] {
-        let period = trade().await;
+        let period = trade().await + if desks > 0 { " --own-member" } else { "" };
         assert_eq!(made(format!("{ann}"), &period), (anns, vec![-3]));
         assert_eq!(made(format!("{desk}"), &period), (desks, vec![20]));
         assert_eq!(made(format!("{desk} --sub-accounts"), &period), (all, vec![20, -3, 3]));

@@ -164,7 +164,8 @@ async fn a_payout_whose_time_is_unknown_is_not_dated_by_the_last_snapshot() {
     let market @ Market { net, folder, node, .. } = &Market::new().await;
     market.settle().await;
     let paid_out = market.written_json("")["paid_out"].take();
-    run(folder, &format!("archive save books {node}"));
+    run(folder, &format!("archive save books {node} --ledger {}", net.plan().ledger_url()));
+    std::fs::remove_file(folder.join("books").join(headwater_files::SETTLED_MS_FILE)).unwrap();
     let statement =
         format!("statement {} --asset EUR --archive books", net.head_address(member(0)));
     for options in ["--to 2200-01-01 --out a.json", "--out a.xml"] {
@@ -184,7 +185,8 @@ async fn an_outside_owners_balance_is_not_called_paid_by_the_settlement() {
         .named(net.plan().manifests[0].head_id());
     market.pay(&format!("pay {outsider} 777 --id wage")).unwrap();
     market.settle().await;
-    let statement = run(folder, &format!("statement {outsider} {node}"));
+    let statement =
+        run(folder, &format!("statement {outsider} {node} --ledger {}", net.plan().ledger_url()));
     assert_eq!(
         ["kind", "amount"].map(|it| text(&statement["paid_out"][it])),
         ["claimable", "-777"]

@@ -77,7 +77,8 @@ async fn members_say_what_is_gone_and_commands_pay_nothing_twice() -> Result<()>
         assert_says(old.run(firm, &pay).await, "--created-at");
         old.run(firm, &format!("{pay} --created-at {now}")).await?;
     }
-    let statement = old.run("crux", &format!("statement {bolt} --out statement.json")).await?;
+    let statement =
+        old.run("crux", &format!("statement {bolt} --out statement.json --own-member")).await?;
     assert_eq!(statement["closing"], old.net.balance(member(BOLT)).await?.to_string());
     trade_past_a_checkpoint(&old).await?;
     end(&old).await?;

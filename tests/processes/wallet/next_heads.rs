@@ -80,7 +80,10 @@ async fn an_archive_stands_in_for_a_lost_journal() {
     settle(&firm).await;
     let after = |home: &Path| {
         assert_fails(home, "wallet init --after ../archive", "archive save");
-        run(&firm.net.folder(member(0)), &save);
+        run(
+            &firm.net.folder(member(0)),
+            &format!("{save} --ledger {}", firm.net.plan().ledger_url()),
+        );
         run(home, "wallet init --after ../archive --credited desk");
     };
     let wallet = firm.serve("next", &config, after).await;
