@@ -96,7 +96,11 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn weigh_doubt(&mut self, source: Source) {
         let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
-        if !self.counts(source) || mutant("wallet-ignores-gone-history") {
+        // A thief's note may be true, and the only one that names a former address which has paid ids.
+        let Progress { heir, through, .. } = &self.sources[source];
+        let may_be_former =
+            heir.is_some() && *through > 0 && !mutant("wallet-disowns-a-formers-gap");
+        if !(may_be_former || self.counts(source)) || mutant("wallet-ignores-gone-history") {
             return;
         }
         let first_kept = self.sources[source].memos.gone_through + 1;

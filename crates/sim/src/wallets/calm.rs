@@ -61,8 +61,13 @@ impl World {
     fn tasks_to_end(&self, wallet: usize) -> Vec<Task> {
         let mut tasks =
             self.wallets[wallet].engine.as_ref().expect("it runs").open_tasks(usize::MAX);
-        let date = |it: &Task| self.invoices.all[&it.id].created_at_ms;
-        tasks.retain(|it| !self.is_for_next_head(wallet, &it.id, date(it)));
+        let disk = self.wallets[wallet].disk.0.borrow();
+        let date = |it: &Task| {
+            let taken_ms = disk.taken_ms.get(&it.id).copied().or(it.arrived_ms);
+            self.invoices.all[&it.id].created_at_ms.or(taken_ms)
+        };
+        tasks
+            .retain(|it| self.head.settled_ms.is_none_or(|settled_ms| date(it) < Some(settled_ms)));
         tasks
     }
 

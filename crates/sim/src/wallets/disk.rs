@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
-use headwater_book::{Ending, Rows};
+use headwater_book::{Ending, Rows, Task, order_log};
 
 use super::gaps::Gaps;
 use crate::dice::Dice;
@@ -78,7 +78,8 @@ impl Disk {
         }
         (self.synced, self.unsynced) = (self.rows.clone(), Vec::new());
         self.taken.clear();
-        self.taken_ms.clear();
+        let left = order_log::read::<Task>(&self.orders).tasks;
+        self.taken_ms.retain(|id, _| left.iter().any(|task| task.id == *id));
     }
 }
 

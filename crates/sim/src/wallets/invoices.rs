@@ -32,7 +32,7 @@ pub struct Invoice {
     pub was_short: bool,
     /// A whole batch has promised it its money.
     is_promised: bool,
-    /// The ids of the whole batch that has taken it. What is left of that fails together.
+    /// The ids that were open in the whole batch that has taken it. What is left of that fails together.
     mates: Vec<String>,
     /// One of them was short while both were open.
     had_short_mate: bool,
@@ -294,17 +294,17 @@ impl World {
         }
         let is_saved =
             |it: &Report| matches!(it.state, State::Ended { ending: Ending::Saved(_), .. });
-        let is_uncovered_rest = replies.iter().flatten().any(is_saved)
-            && requests.iter().any(|it| self.invoices.all[&it.id].was_short);
         let is_pending = |it: &Reply| matches!(it, Ok(Report { state: State::Pending(_), .. }));
         let pending = requests.iter().zip(&replies).filter(|it| is_pending(it.1));
         let pending = Vec::from_iter(pending.map(|it| it.0.id.clone()));
+        let is_uncovered_rest = replies.iter().flatten().any(is_saved)
+            && pending.iter().any(|id| self.invoices.all[id].was_short);
         for request in requests {
             let invoice = self.invoices.all.get_mut(&request.id).expect("it was sent");
             invoice.is_promised = invoice.sendings == 1 && !is_uncovered_rest;
-            invoice.had_short_mate |= is_uncovered_rest;
             if pending.contains(&request.id) {
-                invoice.mates = requests.iter().map(|it| it.id.clone()).collect();
+                invoice.had_short_mate |= is_uncovered_rest;
+                invoice.mates.extend(pending.iter().cloned());
             }
         }
         self.invoices.note_shortfalls(&self.head);

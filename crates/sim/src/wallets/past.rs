@@ -276,6 +276,7 @@ impl World {
         let tasks = import.open_tasks(tasks).expect("it is whole");
         import.finish().expect("the disk takes every write");
         disk.0.borrow_mut().orders = order_log::commit(self.head.id, 0, &tasks);
+        disk.0.borrow_mut().taken_ms.extend(tasks.into_iter().map(|it| (it.id, self.wall_ms())));
         // Earlier releases took a member's word.
         for (id, invoice) in self.invoices.all.iter().filter(|_| release >= 6) {
             let paid = invoice.paid.as_ref().map(|it| Ending::Saved(it.transfer));

@@ -72,6 +72,8 @@ pub enum Step {
 pub struct Wallet {
     pub engine: Option<Engine<SharedDisk>>,
     pub disk: SharedDisk,
+    /// Ids that a story sends past the checks.
+    pub load: std::collections::BTreeSet<IdHash>,
     pub run: Run,
     pub is_command: bool,
     pub signers: Vec<Signer>,
@@ -496,7 +498,10 @@ impl World {
             self.check_batch(index, &requests, outcome)?;
         }
         for (key, reply) in decided {
-            let Some(id) = self.wallets[index].ids.get(&key).cloned() else { continue };
+            if self.wallets[index].load.remove(&key) {
+                continue;
+            }
+            let id = self.wallets[index].ids[&key].clone();
             let request = Request {
                 created_at_ms: self.invoices.all[&id].created_at_ms,
                 ..Request::new(id, Action::Look)

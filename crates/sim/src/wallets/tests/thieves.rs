@@ -182,3 +182,28 @@ fn a_thiefs_adoption_does_not_spare_a_payment_that_an_older_wallet_has_signed() 
         has_ended(Unpaid::Stopped),
     );
 }
+
+#[test]
+fn disowning_a_link_that_adopts_a_former_address_leaves_its_gap() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        let former = world.replace_side_key(2);
+        world.signers[SIDE].formers.clear();
+        world.fund_now(world.address(SIDE), 100)?;
+        let (output, memo) = (world.invoice("power", 5), Memo::Paid(IdHash::of("power")));
+        world.wallets[0].disk = world.old_journal(&Past::default(), 7, false);
+        world.spend_all(former, &Default::default(), vec![output], Some(memo))?;
+        world.lose_history();
+        world.upgrade()?;
+        let (of, heir) =
+            (Scope { head: world.head.id, account: former }, Some(world.address(SIDE)));
+        world.link_as_thief(
+            world.address(MAIN),
+            Note::Memos { of, heir, digest: None, vouches: Vouches::ALL },
+        )?;
+        world.disowned.push(world.head.record(world.address(MAIN)).last);
+        world.serve(0)?;
+        world.pay(0, "power", MAIN)
+    };
+    assert_needs("wallet-disowns-a-formers-gap", Promise::W1, story, is_too_old);
+}

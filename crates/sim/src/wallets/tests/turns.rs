@@ -14,6 +14,7 @@ fn a_busy_wallet_leaves_another_a_turn() {
         for count in 0..12_000 {
             // These have no invoices, whose checks would take too long.
             let (from, id) = (world.address(MAIN), format!("load-{count}"));
+            world.wallets[0].load.insert(IdHash::of(&id));
             let order = Action::Pay(Order::new(from, Output::new(1, from)));
             assert!(world.engine(0).request(Request::new(id, order)).unwrap().is_ok());
             world.tell(0, Event::Answers(Vec::new()))?;
