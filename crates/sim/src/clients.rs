@@ -234,6 +234,7 @@ impl World {
         if let Reply::Read { snapshot, .. } | Reply::Lookup(Answer::Saved { snapshot }) = reply {
             self.on_saved(node, snapshot)?;
         }
+        self.repeat_order_if_refused(node, ticket, &reply);
         self.judge(node, |history, truth| history.reply(ticket, reply, truth))
     }
 

@@ -72,7 +72,9 @@ impl World {
                     !matches!(job.kind(), JobKind::Compute | JobKind::Execute | JobKind::Intake);
                 let delay_us =
                     if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
-                self.schedule(node, delay_us, Task::Run(job));
+                let fixed_us =
+                    self.nodes[node].execution_us.filter(|_| job.kind() == JobKind::Execute);
+                self.schedule(node, fixed_us.unwrap_or(delay_us), Task::Run(job));
             }
             Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}
             Effect::Answers(answers) => {

@@ -164,6 +164,7 @@ impl World {
 
     /// Does nothing if the fault would break the promises' assumptions.
     pub fn inject(&mut self, fault: Fault) -> Verdict {
+        self.orders.on_fault(fault);
         let loses_data = matches!(
             fault,
             Fault::LoseData { .. }

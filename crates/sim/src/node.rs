@@ -99,6 +99,8 @@ pub struct Node {
     pub sync_us: Option<u64>,
     /// Each takes just that long, so no lucky one ends a livelock.
     pub has_steady_syncs: bool,
+    /// How long a job takes to run a round, if a script says.
+    pub execution_us: Option<u64>,
     /// A link to a peer breaks at any message of its own that is longer.
     pub breaks_links_above: Option<usize>,
     /// `bandwidth_to_peers` holds only on the way to this node.
@@ -173,6 +175,7 @@ impl Node {
             outage: None,
             has_slow_disk: false,
             sync_us: None,
+            execution_us: None,
             has_steady_syncs: false,
             breaks_links_above: None,
             thin_only_to: None,

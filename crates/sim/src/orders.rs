@@ -1,8 +1,34 @@
 //! An operator orders a plain close, and names a snapshot only if the node has a reason to ask for one.
 
-use headwater_head::{Failure, Reply, Request};
+use std::collections::BTreeSet;
 
-use crate::{Verdict, World};
+use headwater_head::{Failure, Reply, Request, Ticket};
+
+use crate::{Fault, Verdict, World};
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// The plain ones that were given amid faults, and have no reply yet.
+    plain: BTreeSet<Ticket>,
+    /// The nodes that a fault has kept from their mates, or from their disks.
+    troubled: BTreeSet<usize>,
+}
+
+impl Orders {
+    pub fn on_fault(&mut self, fault: Fault) {
+        match fault {
+            Fault::Cut { from, to } => self.troubled.extend([from, to]),
+            Fault::Pause { node }
+            | Fault::SlowDisk { node }
+            | Fault::HungDisk { node }
+            | Fault::FullDisk { node }
+            | Fault::ReadOnlyDisk { node }
+            | Fault::FailedSync { node }
+            | Fault::WriteErrors { node } => _ = self.troubled.insert(node),
+            _ => {}
+        }
+    }
+}
 
 impl World {
     pub fn order_close(&mut self, node: usize) -> Verdict {
@@ -10,16 +36,41 @@ impl World {
         if let Some(Reply::Failed(Failure::Unvouched { best })) =
             self.reply_to(node, Request::Close)?
         {
-            // By then a group's node has given up on its mates, and answers for itself.
-            let is_alone = self.nodes[node].listed.is_some()
-                && asked_us + self.setup.tuning.longest_silence_us() <= self.now_us();
-            if !is_alone {
+            if !self.was_left_to_itself(node, asked_us) {
                 self.check_refusal_to_close(node)?;
             }
             self.paths.reach("an order had to name its snapshot");
-            self.reply_to(node, Request::CloseFrom { least_snapshot: best })?;
+            let reply = self.reply_to(node, Request::CloseFrom { least_snapshot: best })?;
+            require!(
+                P5,
+                !matches!(reply, Some(Reply::Failed(_))),
+                "node {node} answers {reply:?} to the order that it asked for"
+            );
         }
         Ok(())
+    }
+
+    /// As [`Self::order_close`], while the world goes on.
+    pub(crate) fn begin_order_to_close(&mut self, node: usize) {
+        let ticket = self.ask(node, Request::Close);
+        self.orders.plain.extend(ticket);
+    }
+
+    pub(crate) fn repeat_order_if_refused(&mut self, node: usize, ticket: Ticket, reply: &Reply) {
+        if self.orders.plain.remove(&ticket)
+            && let Reply::Failed(Failure::Unvouched { best }) = *reply
+        {
+            self.ask(node, Request::CloseFrom { least_snapshot: best });
+        }
+    }
+
+    /// Whether a fault has had a group's node answer with no leader.
+    fn was_left_to_itself(&self, node: usize, asked_us: u64) -> bool {
+        let is_late = asked_us + self.setup.tuning.longest_silence_us() <= self.now_us();
+        self.nodes[node]
+            .listed
+            .is_some_and(|all| all.iter().any(|it| self.orders.troubled.contains(it)))
+            && (is_late || self.leader_of(node).is_none())
     }
 
     /// A lone node that has held has heard everyone. So has a group whose first three processes have.

@@ -307,8 +307,7 @@ impl World {
     fn close_at_random(&mut self, head: usize, node: usize) {
         self.hatch_plot(head);
         match self.dice.index(4) {
-            // Amid faults any node may rightly refuse a plain order.
-            0 => _ = self.ask(node, Request::CloseFrom { least_snapshot: 0 }),
+            0 => self.begin_order_to_close(node),
             1 => self.heads[head]
                 .seats
                 .clone()

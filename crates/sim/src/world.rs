@@ -101,6 +101,7 @@ pub struct World {
     /// How far the ledger's clock has been put forward.
     pub ledger_leap_ms: u64,
     pub(crate) outsiders: Outsiders,
+    pub(crate) orders: crate::orders::Orders,
     pub(crate) rollbacks: u64,
     pub(crate) extremes: Option<crate::extremes::Extremes>,
 }
@@ -131,6 +132,7 @@ impl World {
             tip_made_us: 0,
             ledger_leap_ms: 0,
             outsiders: Outsiders::default(),
+            orders: Default::default(),
             rollbacks: 0,
             extremes: None,
         };

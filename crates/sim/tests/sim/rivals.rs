@@ -81,21 +81,22 @@ fn no_signature_leaves_before_its_mark_is_at_the_watchtower() {
 #[test]
 fn a_mark_leaves_before_its_round_has_run() {
     assert_script_catches("mark-only-what-has-run", || {
-        let mut world = World::funded(with_tower(), 1)?;
+        let mut setup = with_tower();
+        setup.tuning.inline_transfers = 0;
+        let mut world = World::funded(setup, 1)?;
         world.run_blocks(2)?;
-        // The disk and the executor race, so it cannot be first in every round.
-        let mut early_marks = 0;
+        // Or the disk and the executor would race.
+        world.nodes[0].execution_us = Some(20_000);
         for _ in 0..10 {
             let (round, payment) = (world.saved() + 1, world.payment());
             world.send_transfer(1, &payment);
             while world.nodes[0].executed < round && world.mark_for_tower(0) < Some(round) {
                 world.run_us(1)?;
             }
-            early_marks += u32::from(world.nodes[0].executed < round);
+            assert!(world.nodes[0].executed < round);
             world.run_blocks(1)?;
             assert!(world.saved() >= round && world.number_at_tower(0) == world.saved());
         }
-        assert!(early_marks > 0);
         Ok(())
     });
 }

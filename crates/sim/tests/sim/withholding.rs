@@ -78,7 +78,8 @@ fn many_large_rounds_under_one_certificate_reach_a_new_disk_in_pieces() -> Verdi
     let sizes = world.nodes[1].db().expect("it is up").log_bytes() as usize;
     let longest = world.nodes[0].longest_to_peer;
     assert!(sizes > 10 << 20 && longest < 7 << 20, "{longest} bytes of {sizes} went at once");
-    Ok(())
+    world.heal_all()?;
+    world.trade(2)
 }
 
 #[test]
