@@ -1,6 +1,7 @@
 //! Leaving a head with no node: what an exit will do, and doing it.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -31,6 +32,7 @@ pub struct Exit {
     fuel: SecretKey,
     ledger: LedgerClient,
     may_close: bool,
+    has_seen_close: AtomicBool,
 }
 
 /// What is left to do at one tip, if no higher certificate turns up.
@@ -90,7 +92,15 @@ impl Exit {
         let funds = manifest.get().funds_of(&key).with_context(|| {
             format!("{key} is not the head key or funds key of any member of this head")
         })?;
-        Ok(Self { manifest, funds, closer, fuel, ledger, may_close: true })
+        Ok(Self {
+            manifest,
+            funds,
+            closer,
+            fuel,
+            ledger,
+            may_close: true,
+            has_seen_close: false.into(),
+        })
     }
 
     /// If a rollback erases another member's close, it then waits for the next.
@@ -174,6 +184,10 @@ impl Exit {
         view: &HeadView,
         best: &Certificate,
     ) -> Result<()> {
+        // A close that a rollback has erased may come back, and any key can contest and settle it.
+        if self.has_seen_close.fetch_or(view.shows_close(), Relaxed) {
+            return Ok(());
+        }
         let (manifest, key) = (self.manifest.get(), self.closer.public());
         let theirs = view.head.as_ref().map_or(0, |it| it.certificate.header.edition());
         let editions = [theirs, theirs.max(best.header.edition())];

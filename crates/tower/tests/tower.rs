@@ -470,8 +470,8 @@ async fn an_exit_waits_out_a_gateway_that_limits_its_rate() {
     }
 }
 
-#[tokio::test]
-async fn an_exit_whose_key_a_turn_replaces_before_its_close_lands_says_so() {
+/// An exit that has made its forecast with this kit, and whose key a turn has then replaced.
+async fn overtaken_exit() -> (Stage, Exit, Certificate) {
     let mut stage = Stage::new().await;
     let (manifest, mut members) = (stage.head.manifest.clone(), stage.head.members.clone());
     let old_key = std::mem::replace(&mut members[1].head, testkit::key("new head", 1));
@@ -489,6 +489,28 @@ async fn an_exit_whose_key_a_turn_replaces_before_its_close_lands_says_so() {
     stage.head.turn(next, members);
     let sync = stage.head.absorb(&[]);
     stage.post(sync).await;
+    (stage, exit, kit)
+}
+
+#[tokio::test]
+async fn an_exit_with_a_replaced_key_waits_for_a_close_that_a_rollback_has_erased() {
+    let (stage, exit, kit) = overtaken_exit().await;
+    stage.post(stage.head.close(0, None)).await;
+    let (_best, best) = watch::channel(Some(kit.into()));
+    let (is_open, mut seen) = watch::channel(None);
+    let run = exit.run(best, |now| _ = is_open.send(Some(now.steps.contains(&Step::Close))));
+    let ledger_does = async {
+        seen.wait_for(|it| *it == Some(false)).await.unwrap();
+        stage.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap();
+        stage.admin.mine(1).await.unwrap();
+        seen.wait_for(|it| *it == Some(true)).await.unwrap();
+    };
+    tokio::select! { ended = run => panic!("{ended:?}"), () = ledger_does => {} }
+}
+
+#[tokio::test]
+async fn an_exit_whose_key_a_turn_replaces_before_its_close_lands_says_so() {
+    let (_stage, exit, kit) = overtaken_exit().await;
     let (_best, best) = watch::channel(Some(kit.into()));
     let ended = exit.run(best, |_| panic!("it waits for a close that it cannot send")).await;
     assert!(ended.is_err_and(|it| it.to_string().contains("give the funds key")));
