@@ -8,6 +8,7 @@ from ..client.transfers import MadeBy, entry_id, money
 from .chain import where
 from .replay import Truth
 from .rules import link_of
+from .wallet import is_for_next_head
 
 PAID_NOTE, LIST_NOTE = "00", "05"
 Leg = tuple[str, int, int, Json | None, bool]
@@ -94,7 +95,7 @@ def trade_reports_are_true(truth: Truth) -> Iterator[str]:
     for event in truth.record["trade"]:
         name, reply = (event["firm"], event["id"]), event["reply"]
         said, status = f"{name} was {reply} at {event['t']:.3f} s", reply.get("status")
-        if event["action"] == "last_look" and status == "pending":
+        if event["action"] == "last_look" and status == "pending" and not is_for_next_head(truth, "trade", event):
             yield f"{said}, with no fault left"
         if status in (None, "pending"):
             continue

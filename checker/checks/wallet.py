@@ -125,7 +125,18 @@ def _said(event: Json) -> str:
     return f"{event['wallet']} said {event['reply']} of {event['id']} at {event['t']:.3f} s ({event['action']})"
 
 
+def is_for_next_head(truth: Truth, kind: str, look: Json) -> bool:
+    """An undated order stays pending if a wallet took it after the settlement, and before it heard of that."""
+    if "next head" not in look["reply"].get("message", "") or not truth.record["settled"]:
+        return False
+    names = [name for name in ("id", "firm", "wallet") if name in look]
+    same = (event for event in truth.record[kind] if all(event.get(name) == look[name] for name in names))
+    taken_by = min(event["t"] for event in same if event["reply"].get("status") == "pending")
+    return bool(taken_by > max((event["t0"] for event in truth.record["unsettled"]), default=inf))
+
+
 def wallet_finishes(truth: Truth) -> Iterator[str]:
     for event in truth.record["wallet"]:
-        if event["action"] == "last_look" and event["reply"].get("status") == "pending":
+        is_left = event["action"] == "last_look" and event["reply"].get("status") == "pending"
+        if is_left and not is_for_next_head(truth, "wallet", event):
             yield f"{event['id']} was still pending at {event['t']:.1f} s, with no fault left: {event['reply']}"

@@ -51,7 +51,10 @@ class Ending:
         return self.survivors[0]
 
     async def _head(self) -> Json:
+        t0 = self.cluster.recorder.now()
         head: Json = await self.ledger.insist(f"/v1/heads/{self.cluster.head}")
+        if head["settled_height"] is None:
+            self.cluster.recorder.write("unsettled", t0=t0)
         return head
 
     async def _vanish(self, members: list[Node]) -> None:

@@ -215,6 +215,16 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         "another's",
         {"wallet/0/final_height": 999, "wallet/0/reply": PAID_OUT | {"payout": {"number": 1, "final": True}}},
     ),
+    (
+        "wallet_finishes",
+        "sent on, though it came before the settlement",
+        {
+            "wallet/1/action": "last_look",
+            "wallet/1/reply": PENDING | {"message": "send it to the next head"},
+            "unsettled/+": {"t": 999, "t0": 999},
+            "settled/+": {"t": 1000, "node": 0},
+        },
+    ),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
     ("wallet_remembers", "no longer final", {"wallet/1/reply": PENDING}),
     ("wallet_remembers", "a payment forgotten", {"wallet/1/reply": NOT_FOUND}),

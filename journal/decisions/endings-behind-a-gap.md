@@ -8,7 +8,7 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 |---|---|---|---|---|
 | A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `saved` | It is true in both, as the payee has that money. The wallet lacks the id's history. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
-| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` | The same. |
+| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped`, or `saved` for the very order | As for the two above. |
 | A book that has adopted some memos, and then ends an id. The wallet lists only some accounts. | A service adopted all there were. | A thief came before the first start, and left out the account where the id had ended. | That ending | The promises assume that no thief has the key by then. |
 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.

@@ -136,6 +136,8 @@ pub enum Delay {
     Ledger,
     /// See [`crate::Spends::is_far_behind`].
     LongRead,
+    /// It is from after the settlement, so only a resend to the next head can end it.
+    NextHead,
     /// A saved header's time has yet to reach its `created_at`.
     Clock,
     /// Its turn, or a listing of its address's entries.

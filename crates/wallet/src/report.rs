@@ -218,6 +218,7 @@ fn explain_delay(delay: Delay) -> String {
         Delay::Barred(bar) => return explain_bar(bar),
         Delay::Ledger => NEEDS_LEDGER,
         Delay::LongRead => LONG_READ,
+        Delay::NextHead => "it came after this head had settled: send it to the wallet of the next head, with its `created_at`",
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
         Delay::Entries => "it waits for its turn, or for a list of what its account has",
         Delay::List => "it waits until the next block for others to share its list",

@@ -53,6 +53,7 @@ impl<R: Rows> Engine<R> {
         let delay = match (self.standing(), line) {
             (Standing::StandingBy, _) => Delay::StandingBy,
             (Standing::Barred(bar), _) => Delay::Barred(bar),
+            _ if self.has_ended() => Delay::NextHead,
             _ if self.needs_ledger() => Delay::Ledger,
             (Standing::CatchingUp, _) if self.reader.is_far_behind => Delay::LongRead,
             (Standing::CatchingUp, _) => Delay::CatchingUp,

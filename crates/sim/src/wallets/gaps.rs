@@ -76,7 +76,7 @@ impl World {
     }
 
     /// A thief has paid the id in one book, after it had ended unpaid in another. Whether the wallet was
-    /// denied that one's adoption of an account, which alone shows that they are not two wallets' books.
+    /// denied adoptions, which alone show that they are not two wallets' books.
     pub fn may_take_books_for_strangers(&self, wallet: usize, id: &str) -> bool {
         let (invoice, key) = (&self.invoices.all[id], IdHash::of(id));
         let denied_ms = self.wallets[wallet].disk.0.borrow().gaps.links_ms;
@@ -90,7 +90,8 @@ impl World {
         let books = || self.heads().flat_map(|it| &it.links).filter(|it| it.0.owner == owner());
         books().any(|(book, links)| {
             let mut others = books().filter(|it| it.0 != book).flat_map(|it| it.1);
-            let mut denied = links.iter().filter(|it| Some(it.1.time_ms) <= denied_ms);
+            let mut denied =
+                books().flat_map(|it| it.1).filter(|it| Some(it.1.time_ms) <= denied_ms);
             others.any(|it| invoice.loot.contains(&it.0) || invoice.copies.contains(&it.0))
                 && denied
                     .any(|it| matches!(note(&it.1), Some(Note::Memos { .. } | Note::Book { .. })))

@@ -341,15 +341,7 @@ impl World {
             Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
                 let is_first_loot = invoice.is_thiefs()
                     && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
-                // Nothing tells a copy from the firm's own payment while the first ending is hidden.
-                let failed_ms = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
-                // Only its earmark shows which id an older wallet's transfer has paid.
-                let first_ms = failed_ms
-                    .filter(|_| invoice.has_failed_before)
-                    .or(invoice.earmarked_ms)
-                    .or(invoice.planted.filter(|it| it.1).map(|it| it.0))
-                    .or(invoice.ended_ms);
-                let is_hidden = first_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
+                let is_hidden = self.may_believe_copy(wallet, id);
                 // Only the caller's own order shows that its payee has the money.
                 let has_order = disk.borrow().ordered.contains(id);
                 let is_as_ordered =
@@ -382,6 +374,22 @@ impl World {
             Err(why) => self.check_refusal(wallet, request, why)?,
         }
         Ok(())
+    }
+
+    /// Nothing tells a copy from the firm's own payment while the first ending is hidden, or that it
+    /// was this wallet's.
+    pub fn may_believe_copy(&self, wallet: usize, id: &str) -> bool {
+        let invoice = &self.invoices.all[id];
+        let failed_ms = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
+        // Only its earmark shows which id an older wallet's transfer has paid.
+        let first_ms = failed_ms
+            .filter(|_| invoice.has_failed_before)
+            .or(invoice.earmarked_ms)
+            .or(invoice.planted.filter(|it| it.1).map(|it| it.0))
+            .or(invoice.ended_ms);
+        !invoice.copies.is_empty()
+            && (first_ms.is_some_and(|it| self.lacks(wallet, Some(it)))
+                || self.may_take_books_for_strangers(wallet, id))
     }
 
     fn check_payment(&mut self, id: &str, transfer: TransferId, report: &Report) -> Verdict {

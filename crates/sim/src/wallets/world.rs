@@ -404,7 +404,16 @@ impl World {
             return Ok(None);
         }
         self.note_request(wallet, &request);
+        let may_believe =
+            request.action.order().is_some() && self.may_believe_copy(wallet, &request.id);
         let Some((reply, effects)) = self.work(wallet, |it| it.request(request.clone())) else {
+            // The failed write may have kept the answer that nobody got.
+            self.wallets[wallet]
+                .disk
+                .0
+                .borrow_mut()
+                .has_believed_copy
+                .extend(may_believe.then_some(request.id));
             return Ok(None);
         };
         self.check_reply(wallet, &request, &reply)?;
