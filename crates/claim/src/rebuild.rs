@@ -18,9 +18,11 @@ pub fn rebuild(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Pages> {
-    let Reached { pages, .. } = reach(manifest, (last, u64::MAX), data, archive)?;
-    ensure!(pages.header().other_owners == last.other_owners, falls_short(&pages, last));
-    Ok(pages)
+    alone_first(archive, |archive| {
+        let Reached { pages, .. } = reach(manifest, (last, u64::MAX), data, archive)?;
+        ensure!(pages.header().other_owners == last.other_owners, falls_short(&pages, last));
+        Ok(pages)
+    })
 }
 
 /// As far as the data goes. That has each list of withdrawals up to there which is still unpaid.
@@ -30,7 +32,12 @@ pub fn newest(
     archive: Option<&Archive>,
 ) -> Result<Pages> {
     let beyond_all = Header { number: u64::MAX, ..Header::first(manifest.first()) };
-    Ok(reach(manifest, (&beyond_all, u64::MAX), data, archive)?.pages)
+    let read = |archive: Option<&Archive>| {
+        Ok(reach(manifest, (&beyond_all, u64::MAX), data, archive)?.pages)
+    };
+    // The other folders may lead further, but a flaw in them must not spoil this one.
+    let together = archive.and_then(|it| read(Some(&it.with_other_folders().ok()??)).ok());
+    together.map_or_else(|| read(archive), Ok)
 }
 
 /// Every entry and record under `last`, for reading only.
@@ -40,17 +47,32 @@ pub fn final_state(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<State> {
-    let Reached { pages, unproven } =
-        reach(manifest, (last, last.checkpoint.number), data, archive)?;
-    ensure!(pages.header() == last, falls_short(&pages, last));
-    // A header has each owner's total, but not how its accounts share that.
-    if let Some(CheckpointRef { number, .. }) = unproven {
-        bail!(
-            "no header up to the settlement vouches for checkpoint {number}: \
+    alone_first(archive, |archive| {
+        let Reached { pages, unproven } =
+            reach(manifest, (last, last.checkpoint.number), data, archive)?;
+        ensure!(pages.header() == last, falls_short(&pages, last));
+        // A header has each owner's total, but not how its accounts share that.
+        if let Some(CheckpointRef { number, .. }) = unproven {
+            bail!(
+                "no header up to the settlement vouches for checkpoint {number}: \
              try another member's data folder, or another archive"
-        );
-    }
-    Ok(pages.into_final_state(manifest, rand::random()))
+            );
+        }
+        Ok(pages.into_final_state(manifest, rand::random()))
+    })
+}
+
+/// Turns to the member's other folders only if it must, as they may be damaged.
+fn alone_first<T>(
+    archive: Option<&Archive>,
+    read: impl Fn(Option<&Archive>) -> Result<T>,
+) -> Result<T> {
+    read(archive).or_else(|error| {
+        let together = archive.and_then(|it| it.with_other_folders().transpose());
+        let Some(together) = together else { return Err(error) };
+        let read = together.and_then(|it| read(Some(&it)));
+        read.with_context(|| format!("{error:#}. With that member's other folders"))
+    })
 }
 
 struct Reached {

@@ -33,24 +33,26 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: &Path) -> Result<Self> {
-        Self::open_with(folder, false)
+        Self::open_with(folder, false, Vec::new())
     }
 
-    /// For a reader that has another way to the state after a gap. In an object store, it also
-    /// reads the other folders of the same member.
+    /// For a reader that has another way to the state after a gap.
     pub fn open_after_gaps(folder: &Path) -> Result<Self> {
-        Self::open_with(folder, true)
+        Self::open_with(folder, true, Vec::new())
     }
 
-    fn open_with(folder: &Path, skips_gaps: bool) -> Result<Self> {
+    /// With all the folders that its member has in that object store. None if there is no other.
+    pub fn with_other_folders(&self) -> Result<Option<Self>> {
+        let others = others_of_member(&self.folder, &self.manifest)?;
+        (!others.is_empty()).then(|| Self::open_with(&self.folder, true, others)).transpose()
+    }
+
+    fn open_with(folder: &Path, skips_gaps: bool, others: Vec<PathBuf>) -> Result<Self> {
         let name = folder.display();
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
         let (settled, mut found) = (read_settlement(folder, &manifest)?, Vec::new());
-        let mut folders = vec![folder.to_owned()];
-        if skips_gaps {
-            folders.extend(others_of_member(folder, &manifest)?);
-        }
+        let folders = [vec![folder.to_owned()], others].concat();
         for folder in &folders {
             found.extend(files_in(folder)?);
         }

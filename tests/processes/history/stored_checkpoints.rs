@@ -190,9 +190,17 @@ async fn a_store_gives_the_final_state_from_a_groups_several_folders_and_below_a
     fs::copy(shared.join("manifest.json"), own.join("manifest.json")).unwrap();
     fs::remove_file(parts.remove(3)).unwrap();
     parts[1..].iter().try_for_each(|it| fs::rename(it, own.join(name(it)))).unwrap();
-    for folder in [own, shared] {
-        let archive = Archive::open_after_gaps(&folder).unwrap();
+    let read = |folder| {
+        let archive = Archive::open_after_gaps(folder).unwrap();
         let state = final_state(&pair.net.plan().manifests[0], last, None, Some(&archive));
         assert_eq!(state.unwrap().header(), last);
-    }
+    };
+    read(&own);
+    read(&shared);
+
+    // A folder that is whole does not mind damage in another.
+    fs::copy(&parts[0], own.join(name(&parts[0]))).unwrap();
+    fs::write(shared.join(format!("{:012}-{:012}-0-3-{:016}.part", 1, last.number, 0)), "bad")
+        .unwrap();
+    read(&own);
 }
