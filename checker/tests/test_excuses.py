@@ -25,6 +25,16 @@ def test_silence_is_excused_only_at_a_host_that_was_destroyed_by_then(
     assert ("none_is_dropped" not in judge(record)) == is_excused
 
 
+@pytest.mark.parametrize(("message", "is_excused"), [("send it to the next head", True), ("it waits", False)])
+def test_an_order_from_after_the_settlement_may_stay_pending_only_if_it_is_sent_on(
+    message: str, is_excused: bool
+) -> None:
+    reply = {"status": "pending", "final": False, "message": message}
+    ending = {"unsettled/+": {"t": -1, "t0": -1}, "settled/+": {"t": 1000, "node": 0}}
+    record = doctored({"wallet/1/action": "last_look", "wallet/1/reply": reply} | ending)
+    assert ("wallet_finishes" not in judge(record)) == is_excused
+
+
 def read_as(*readings: tuple[float, str]) -> Truth:
     """Each reading is a time at which Bolt's change was listed, and the kind that it was given."""
     record = sample()

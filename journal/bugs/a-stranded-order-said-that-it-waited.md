@@ -6,4 +6,4 @@
 
 **Fix.** The report sends its caller to the next head. The checker allows that only for an order that first read `pending` after the harness last saw the ledger unsettled.
 
-**Test.** A doctored record shows that an earlier order is still flagged. No test has the wording, or the allowed case.
+**Test.** Doctored records show the allowed case, and that an earlier order is still flagged. No test has the wallet's wording.
