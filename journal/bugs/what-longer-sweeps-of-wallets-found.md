@@ -20,3 +20,5 @@
 **Tests.** `early_links.rs` and `wholes.rs` have stories with mutants. The third, fifth and sixth rows, and parts of the second, have only their seeds in `crates/sim/tests/wallets.rs`. Those failed before, and stop telling these stories once the simulator's dice change.
 
 Two more kinds of failure were [no bugs](../decisions/endings-behind-a-gap.md).
+
+**Still open.** Seed 51845477: a standby reads a thief's link before the book's first adoptions, and the book then adopts another whose history is gone. An id that was paid there reads `failed`, where it should read `stopped`. The link was read with no gap, so it is never doubted. No fix was tried. It should probably be doubted up to those adoptions.

@@ -218,3 +218,24 @@ fn a_standby_does_not_tell_a_thiefs_link_while_an_older_wallet_can_still_pay_the
     };
     assert_needs("wallet-tells-links-of-earmarked-ids", Promise::W2, story, is_saved);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an early link outlasts a joined book's gap")]
+fn a_thiefs_early_link_is_in_doubt_once_a_book_with_a_gap_is_joined() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.start(1, Role::Command, vec![account(SIDE)]);
+    world.wait(1).unwrap();
+    world.invoice("rent", 5);
+    assert!(is_saved(&world.pay(1, "rent", SIDE).unwrap()));
+    world.start(0, Role::Standby, vec![account(MAIN)]);
+    world.wait(1).unwrap();
+    let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
+    world.link_as_thief(world.address(MAIN), failure).unwrap();
+    world.wait(2).unwrap();
+    world.lose_history();
+    world.rekey(SIDE, Some(world.address(MAIN))).unwrap();
+    world.serve(0).unwrap();
+    let resend = world.order_for(0, "rent", SIDE);
+    let has_failed = has_ended(Unpaid::TooLittle)(&world.engine(0).request(resend).unwrap());
+    assert!(!has_failed, "known issue: an early link outlasts a joined book's gap");
+}
