@@ -1,7 +1,7 @@
 //! Whenever a new connection to the ledger would work, a guard sees the tip within three blocks.
 //!
-//! These tests make each block themselves, and show that every guard gets there. How soon is
-//! checked in virtual time, by the tests of `poll` in `crates/ledger-net`.
+//! With blocks on a timer, real guards must manage that. With blocks that the test makes, they must
+//! get there in every trial. The tests of `poll` in `crates/ledger-net` demand both, in virtual time.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::balancer::{Balancer, Failure};
 use crate::support::*;
 
 const FAILURES: [Failure; 4] = [Failure::Hangs, Failure::Trickles, Failure::Errs, Failure::Sticks];
+/// A busy machine can only make a guard later, so the best of these counts.
+const TIMED_TRIALS: usize = 8;
 const TRIALS: usize = 2;
 const NEVER: Duration = Duration::from_secs(60);
 
@@ -47,18 +49,30 @@ async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do
     let tower = TowerClient::new(&format!("http://{listen}"), &token, None)?;
     net.wait_until_all_saving().await?;
 
-    let admin = net.ledger_admin()?;
-    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    // Returns how many blocks have come since.
     let all_see = async |height| {
         let probe = || async {
             for node in &nodes {
                 ensure!(node.status().await?.member.ledger.is_some_and(|it| it.height >= height));
             }
             ensure!(tower.status().await?.ledger_height >= Some(height));
-            Ok(())
+            Ok(net.ledger_client().info().await?.height - height)
         };
         wait_for(Some(&process), probe).await
     };
+    for failure in FAILURES {
+        let mut lags = Vec::new();
+        while lags.last().is_none_or(|&lag| lag >= 3) {
+            ensure!(lags.len() < TIMED_TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+            all_see(net.ledger_client().info().await?.height + 1).await?;
+            balancer.fail_open_connections(failure);
+            // A poll that is under way still brings the next block.
+            lags.push(all_see(net.ledger_client().info().await?.height + 2).await?);
+        }
+        println!("{failure:?}: {lags:?}");
+    }
+    let admin = net.ledger_admin()?;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
     for failure in FAILURES {
         for _ in 0..TRIALS {
             all_see(admin.mine(1).await?.height).await?;
@@ -97,11 +111,32 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
     net.start_ledger().await?;
     let balancer = Balancer::before(&net.plan().ledger_url()).await?;
     let (manifest, fuel) = (&net.plan().manifests[0], net.address(member(0)).owner);
+    let mut direct = Views::new(net.ledger_client(), manifest, fuel);
     let mut behind = Views::new(&LedgerClient::new(&balancer.url, None)?, manifest, fuel);
-    let admin = net.ledger_admin()?;
-    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    let mut probe_for = async |blocks| {
+        for _ in 0..blocks {
+            balancer.fail_next_connections(FAILED_GATEWAYS);
+            direct.next().await;
+        }
+    };
+    let height = async || anyhow::Ok(net.ledger_client().info().await?.height);
     behind.look().await?;
     behind.next().await;
+    for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
+        let mut lags = Vec::new();
+        while lags.last().is_none_or(|&lag| lag >= 3) {
+            ensure!(lags.len() < TIMED_TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+            let wanted = height().await? + 2;
+            balancer.fail_open_connections(failure);
+            tokio::select! {
+                () = probe_for(10) => {}
+                () = async { while behind.next().await.tip.height < wanted {} } => {}
+            }
+            lags.push(height().await?.saturating_sub(wanted));
+        }
+    }
+    let admin = net.ledger_admin()?;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
     for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
         balancer.fail_open_connections(failure);
         for _ in 0..2 {
