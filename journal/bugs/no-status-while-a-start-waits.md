@@ -4,7 +4,7 @@ Found by a model tester, reading the code. It is the rest of [an earlier bug](no
 
 **Cause.** Only a member gives a status or judges an order, and the member starts once its log has been read.
 
-**Fix.** After 20 s of waiting, the node runs a second member, on an empty store in memory, whose log counts as failed. It gets the best certificate that the folder gives, and the ledger's views.
+**Fix.** After 20 s of waiting, a lone node runs a second member, on an empty store in memory, whose log counts as failed. It gets the best certificate that the folder gives, and the ledger's views.
 It has no link, so it vouches for nobody, and the usual rule makes an order name its least snapshot. Only its status, metrics and page are served, and only an ordered close goes from it to the ledger.
 Once the folder opens it is dropped, and the real member is given the order.
 
@@ -12,6 +12,11 @@ Once the folder opens it is dropped, and the real member is given the order.
 |---|---|
 | Fill in a status by hand, and have the early guard close | The rules for an order would have a second home. |
 | Start the whole node on an empty store | [Its greeting once lost a payment](a-start-without-its-log.md), and it would need a restart when the errors pass. |
+
+**A slip.** A model tester found that this member's status, served as it was, invented facts: it blamed healthy peers, said that history was being filled in, and called a sound group leaderless.
+The first two are now left out. A group's node goes on refusing, as its mates give the status and take orders. If none of the three can read its log, `headwater exit` closes.
+
+**Still open.** `saved` shows as 0, since the field cannot say "unknown", and the kit's snapshot may not be saved. `a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved` is expected to fail.
 
 **Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile.
 

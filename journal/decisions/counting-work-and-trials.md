@@ -14,7 +14,7 @@ We first dropped the timed trials. A model reader pointed out that only they see
 
 ## Reads
 
-Nothing that holds up rounds may take time in proportion to the state. We read the path of each kind of request for what it does under the state's lock, the log's, or on the thread that votes. Two tests, both named `read_costs`, count the work.
+Nothing that holds up rounds may take time in proportion to the state. We read the path of each kind of read for what it does under the state's lock, the log's, or on the thread that votes. Two tests, both named `read_costs`, count the work.
 
 | Read | Usual size | Ten times that |
 |---|---|---|
@@ -24,5 +24,5 @@ Nothing that holds up rounds may take time in proportion to the state. We read t
 | Records for an owner's fanout page | 521 | 524 |
 | Blocks of history for each of 13 reads, with 200 rounds | 0 to 12 | The same |
 
-We found no breach. Accounts' records and their proofs are in a hash trie and a tree, and were only read, as were the status and the routes that ask the ledger.
+We found no breach. Accounts' records and their proofs are in a hash trie and a tree, and were only read, as was the status. The routes that ask the ledger, and the stream, were not checked.
 Two walks remain, each with a fixed bound: the member looks through its waiting reads, of which there are at most 8,192, and a first look-up copies one segment's list of rounds.

@@ -230,6 +230,8 @@ async fn a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_
     let (status, client) = (status_without_log(&net, saved).await, net.client(member(0)).unwrap());
     assert_eq!(status.condition, Condition::Halted);
     assert!(status.halted.as_ref().is_some_and(|it| it.contains("data folder")), "{status:?}");
+    assert!(status.waiting_for.is_empty() && status.unreachable.is_empty(), "{status:?}");
+    assert_eq!(client.status().await.unwrap().history.missing_snapshots, 0);
     let code = |error: headwater_client::Error| error.code();
     assert_eq!(code(client.manifest().await.unwrap_err()), Some(ErrorCode::NotReady));
     let (head, best) = (status.head, status.certified.unwrap());
@@ -260,4 +262,13 @@ async fn an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log() {
     }
     wait_for(Some(net.member(member(0))), || async { Ok(client.manifest().await?) }).await.unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Closing).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a node without its log shows 0 as saved")]
+async fn a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved() {
+    let (net, saved) = stopped_pair_with_kits().await;
+    start_on_unreadable_log(&net).await;
+    let shown = status_without_log(&net, saved).await.saved;
+    assert!(shown >= saved, "known issue: a node without its log shows 0 as saved");
 }

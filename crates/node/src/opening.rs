@@ -47,6 +47,10 @@ pub async fn serve_meanwhile<T>(
     let refusing = async {
         tokio::time::sleep(USUAL_OPENING).await;
         let refuse_all = || server.serve_meanwhile(Default::default(), why);
+        // With no link to its mates, it would call a sound group leaderless. Clients turn to them.
+        if member.config.group.is_some() {
+            refuse_all().await;
+        }
         let _ = tokio::time::timeout(LONG_OPENING - USUAL_OPENING, refuse_all()).await;
         let Err(error) = member.serve(server, why).await;
         tracing::error!("cannot give a status until the data folder has opened: {error:#}");

@@ -1,4 +1,4 @@
-//! Gives the status, and takes an order to close, while a start waits for its data folder.
+//! Gives the status, and takes an order to close, while a lone node's start waits for its data folder.
 //!
 //! It runs a member whose log has failed, and which has only the best certificate that can be read.
 //! That member has no link, so it vouches for nothing, and an order must name its least snapshot.
@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use headwater_format::Operation;
-use headwater_group::{Core, Replica};
 use headwater_head::{
     Effect, Event, Incarnation, JobKind, Member, NodeKeys, Reply, Request, Tuning,
 };
@@ -73,7 +72,7 @@ impl WaitingMember<'_> {
     }
 
     /// Its store is in memory, and stays empty.
-    fn empty_member(&self) -> Result<(Core, Database)> {
+    fn empty_member(&self) -> Result<(Member, Database)> {
         let (manifest, now) = (&self.folder.manifest, clock::now());
         let (disk, head) = (Arc::new(FakeDisk::new(0)), manifest.head_id());
         let (_, db, summary) = headwater_store::open(disk, head, StoreConfig::default())?;
@@ -85,24 +84,17 @@ impl WaitingMember<'_> {
             has_tower: self.config.tower.is_some(),
             tuning: Tuning::default(),
         };
-        let mut core = match &self.config.group {
-            None => Core::Lone(Box::new(Member::new(config, summary, now))),
-            Some(group) => {
-                let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
-                let group = headwater_group::Config { name, nodes };
-                Core::Grouped(Box::new(Replica::new(group, config, summary, &db, now)))
-            }
-        };
+        let mut core = Member::new(config, summary, now);
         let keys = self.next_keys.clone().map(|it| Event::Keys(Box::new(it)));
         for event in keys.into_iter().chain([Event::LogFailed(WHY.into())]) {
-            core.handle(now, headwater_group::Event::Member(event));
+            core.handle(now, event);
         }
         Ok((core, db))
     }
 
     async fn drive(
         &mut self,
-        mut core: Core,
+        mut core: Member,
         db: &Database,
         ledger: &LedgerClient,
         mut calls: mpsc::Receiver<Call>,
@@ -118,9 +110,13 @@ impl WaitingMember<'_> {
         loop {
             let mut events = Vec::new();
             for effect in core.poll(clock::now()) {
-                let headwater_group::Effect::Member(effect) = effect else { continue };
                 match effect {
-                    Effect::Reply { ticket, reply } => {
+                    Effect::Reply { ticket, mut reply } => {
+                        // It has tried no peer, so it can blame none.
+                        if let Reply::Status(it) = &mut reply {
+                            (it.waiting_for, it.owed, it.unreachable) = Default::default();
+                            it.close_held_by = None;
+                        }
                         let is_accepted = matches!(reply, Reply::Accepted | Reply::AcceptedForNow);
                         let order = orders.remove(&ticket).filter(|_| is_accepted);
                         self.order = self.order.take().or(order);
@@ -155,7 +151,7 @@ impl WaitingMember<'_> {
                 if let Event::Request { ticket, request: it @ Request::CloseFrom { .. } } = &event {
                     orders.insert(*ticket, it.clone());
                 }
-                core.handle(clock::now(), headwater_group::Event::Member(event));
+                core.handle(clock::now(), event);
             }
         }
     }

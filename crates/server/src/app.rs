@@ -45,6 +45,8 @@ pub struct App {
     pub subscriptions: Subscriptions,
     /// The last snapshot that a firm which has left vouches for. It is 0 for any other.
     pub shown_while_exposed: AtomicU64,
+    /// The node has yet to open its data folder.
+    pub lacks_data: bool,
     pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
@@ -67,6 +69,7 @@ impl App {
             budgets: Budgets::new(),
             set_keys: SetKeys::default(),
             shown_while_exposed: AtomicU64::new(0),
+            lacks_data: false,
             stopping: watch::Sender::new(false),
         }
     }

@@ -46,6 +46,7 @@ pub async fn serve(server: Server, backend: Backend, shutdown: impl Future<Outpu
 /// For a node that has yet to open its data folder. Serves only the status and the order to close,
 /// until it is dropped, and refuses all else with `why`.
 pub async fn serve_meanwhile(server: &Server, backend: Backend, why: &'static str) {
-    let app = Arc::new(App::new(backend, server));
-    server.serve_meanwhile(routes::without_data(app), why).await;
+    let mut app = App::new(backend, server);
+    app.lacks_data = true;
+    server.serve_meanwhile(routes::without_data(Arc::new(app)), why).await;
 }

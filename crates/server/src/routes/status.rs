@@ -41,6 +41,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         // It is due none.
         Membership::Left => 0,
         Membership::Joining if member.has_no_snapshot => 0,
+        _ if app.lacks_data => 0,
         _ => app.gauge.missing_snapshots(&app.backend.db, &member),
     };
     let manifest = app.backend.manifest();
