@@ -3,7 +3,7 @@
 import asyncio
 import random
 import shutil
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
@@ -48,14 +48,11 @@ def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[
     )
 
 
-async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> None:
+async def _drive(cluster: Cluster, crowd: Crowd, spawn: Callable[..., list[asyncio.Task[None]]]) -> None:
     plan, recorder = cluster.plan, cluster.recorder
 
     def rng(purpose: str) -> random.Random:
         return random.Random(f"{plan.seed}/{purpose}")
-
-    def spawn(*jobs: Coroutine[Any, Any, None]) -> list[asyncio.Task[None]]:
-        return [group.create_task(job) for job in jobs]
 
     def start_load() -> list[asyncio.Task[None]]:
         traders.active = True
@@ -167,9 +164,23 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     await record_ledger(cluster, traders)
 
 
-async def _give_up_after(seconds: float) -> None:
-    await asyncio.sleep(seconds)
-    raise Stuck(f"the run has not ended after {seconds:.0f} s")
+async def _drive_within(seconds: float, cluster: Cluster, crowd: Crowd) -> None:
+    tasks: list[asyncio.Task[None]] = []
+
+    def spawn(*jobs: Coroutine[Any, Any, None]) -> list[asyncio.Task[None]]:
+        spawned = [group.create_task(job) for job in jobs]
+        tasks.extend(spawned)
+        return spawned
+
+    async with asyncio.TaskGroup() as group:
+        try:
+            done, _ = await asyncio.wait(spawn(_drive(cluster, crowd, spawn)), timeout=seconds)
+            if not done:
+                raise Stuck(f"the run has not ended after {seconds:.0f} s")
+        finally:
+            # A request that times out just as it is cancelled reports only the time-out, and is retried.
+            while running := [task for task in tasks if task.cancel()]:
+                await asyncio.wait(running, timeout=1)
 
 
 async def run(binary: Path, folder: Path, plan: Plan) -> None:
@@ -183,10 +194,7 @@ async def run(binary: Path, folder: Path, plan: Plan) -> None:
         cluster.new_binary = str(newest)
         crowd = Crowd(cluster)
         try:
-            async with asyncio.TaskGroup() as group:
-                limit = group.create_task(_give_up_after(plan.seconds + LONGEST_OVERRUN_S))
-                await _drive(cluster, crowd, group)
-                limit.cancel()
+            await _drive_within(plan.seconds + LONGEST_OVERRUN_S, cluster, crowd)
         except* Stuck as stuck:
             statuses = [await cluster.status(node) for node in cluster.machines]
             recorder.write("stuck", why=str(stuck.exceptions[0]), statuses=statuses)
