@@ -22,3 +22,5 @@
 Two more kinds of failure were [no bugs](../decisions/endings-behind-a-gap.md).
 
 **Still open.** Seed 51845477: a standby reads a thief's link before the book's first adoptions, and the book then adopts another whose history is gone. An id that was paid there reads `failed`, where it should read `stopped`. The link was read with no gap, so it is never doubted. No fix was tried. It should probably be doubted up to those adoptions.
+
+Two more are open, with no cause found yet. Both worlds have a thief and lose history. In seed 51946409 an id is paid once, after it had read `stopped`. In seed 51955429 a `cancelled` id later reads `failed`. All three have tests that are expected to fail.

@@ -14,6 +14,6 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
 
 Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
-The last two are new. Sweeps met each only a few times in 600,000 seeds. In the fourth, nothing more is checked of that id at that journal.
+The last two are new. Only a few of 800,000 seeds failed for either. The fourth is wider than that: it applies in about one seed of 1,000, and nothing more is then checked of that id at that journal.
 
 `behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it` builds both pasts of the first case.
