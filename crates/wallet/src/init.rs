@@ -86,16 +86,16 @@ pub(crate) struct Legacy {
     lacking: Vec<Address>,
     /// By its book in this head, where nothing else is given.
     may_follow_a_head: bool,
+    adopted_heads: BTreeSet<HeadId>,
     /// Only a move has these.
     pub due: Vec<Due>,
 }
 
 /// How a wallet service has begun a book.
-#[derive(PartialEq)]
 enum BookStart {
     InThisHead,
-    /// It has adopted an earlier head's ids, or its first links are gone.
-    MayFollowAHead,
+    /// It has adopted the ids of these earlier heads, or its first links are gone.
+    MayFollow(BTreeSet<HeadId>),
 }
 
 struct OldJournal {
@@ -158,10 +158,12 @@ impl Setup {
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
         let legacy = match past {
-            Past::Unsaid => {
-                let may_follow_a_head = self.require_book().await? == BookStart::MayFollowAHead;
-                Legacy { may_follow_a_head, ..Legacy::default() }
-            }
+            Past::Unsaid => match self.require_book().await? {
+                BookStart::InThisHead => Legacy::default(),
+                BookStart::MayFollow(adopted_heads) => {
+                    Legacy { may_follow_a_head: true, adopted_heads, ..Legacy::default() }
+                }
+            },
             Past::Nowhere => Legacy::default(),
             Past::In(folders) => {
                 let legacy = self.legacy_in(&folders, None).await?;
@@ -377,22 +379,21 @@ impl Setup {
                     links.iter().filter_map(|it| it.body.link()).filter(|it| !it.note.is_empty());
                 let mut notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
                 notes.retain(|it| it.and_then(Fact::in_note).is_none());
-                let is_of_earlier_head = |note: &Note| match note {
-                    Note::Book { of, .. } | Note::Memos { of, .. } => of.head != self.head,
-                    _ => false,
-                };
+                let heads = notes.iter().flatten().filter_map(|note| match note {
+                    Note::Book { of, .. } | Note::Memos { of, .. } => Some(of.head),
+                    _ => None,
+                });
+                let earlier = BTreeSet::from_iter(heads.filter(|it| *it != self.head));
                 Ok(match notes.first() {
                     None | Some(Some(Note::Nonce(_))) => None,
-                    _ if notes.iter().flatten().any(is_of_earlier_head) => {
-                        Some(BookStart::MayFollowAHead)
-                    }
+                    _ if !earlier.is_empty() => Some(BookStart::MayFollow(earlier)),
                     _ => Some(BookStart::InThisHead),
                 })
             };
             let start = match members.ask(ask).await {
                 // Every id from before that is then in doubt.
                 Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => {
-                    Some(BookStart::MayFollowAHead)
+                    Some(BookStart::MayFollow(BTreeSet::new()))
                 }
                 answer => answer?,
             };

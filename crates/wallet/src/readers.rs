@@ -15,14 +15,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use headwater_book::Fact;
+use anyhow::{Context, Result, ensure};
+use headwater_book::{Bar, Fact, Standing};
 use headwater_files::create_folder;
 use headwater_format::{Address, Asset};
 use headwater_http::TokenId;
 use tokio::time::{Instant, sleep};
 
-use crate::core::Handle;
+use crate::core::{Handle, Wallet};
 use crate::incoming::Part;
 pub use copies::{begin, why_unknown};
 
@@ -37,6 +37,8 @@ pub struct Readers {
     folder: PathBuf,
     /// Tells this journal from its partner's, and from a backup of itself.
     pub journal_id: String,
+    /// A move asks for the first journal, and for a partner's.
+    is_known_to_a_move: bool,
     written: Mutex<HashSet<String>>,
     entered: Mutex<BTreeSet<Fact>>,
 }
@@ -61,7 +63,14 @@ impl Readers {
     pub fn open(journal: &Path, has_partner: bool) -> Result<Self> {
         let folder = journal.join(FOLDER);
         let journal_id = copies::take_up(&folder, has_partner).context(UNWRITTEN)?;
-        Ok(Self { folder, journal_id, written: Mutex::default(), entered: Mutex::default() })
+        let is_known_to_a_move = has_partner || Facts::read(&folder)?.0.contains(copies::FIRST);
+        Ok(Self {
+            folder,
+            journal_id,
+            is_known_to_a_move,
+            written: Mutex::default(),
+            entered: Mutex::default(),
+        })
     }
 
     /// Durable on return. Its places are kept elsewhere, so this only gets it into the book.
@@ -80,12 +89,13 @@ impl Readers {
     }
 
     /// Has the book note the reader. Only its first request waits for that, and only briefly: a reader
-    /// that got no page would be just as unknown to a move.
-    pub async fn enter(&self, reader: &Reader, core: &Handle) {
-        let Some(fact) = in_book(&reader.name()) else { return };
+    /// that got no page would be just as unknown to a move. But a missing key is the operator's to
+    /// mend, so a copy that a move would not know of fails for that.
+    pub async fn enter(&self, reader: &Reader, core: &Handle) -> Result<()> {
+        let Some(fact) = in_book(&reader.name()) else { return Ok(()) };
         let entered = || self.entered.lock().unwrap_or_else(PoisonError::into_inner);
         if entered().contains(&fact) {
-            return;
+            return Ok(());
         }
         let deadline = Instant::now() + LINK_PATIENCE;
         while core.inspect(move |it| it.enter_reader(fact)).await == Some(false)
@@ -93,7 +103,15 @@ impl Readers {
         {
             sleep(PAUSE).await;
         }
+        let lacks_key = move |it: &mut Wallet| {
+            matches!(it.standing(), Standing::Barred(Bar::Key(_))) && !it.has_reader(fact)
+        };
+        ensure!(
+            self.is_known_to_a_move || core.inspect(lacks_key).await != Some(true),
+            "the book must note a new reader, and this wallet lacks the key for that"
+        );
         entered().insert(fact);
+        Ok(())
     }
 
     async fn write_once(&self, fact: String) -> Result<()> {

@@ -150,7 +150,16 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     for (change, has_moved) in &replaced {
         setup.require_no_early_spend(change.account, *has_moved).await?;
     }
-    setup.open_feeds(&accounts)?;
+    let mut checked = accounts.clone();
+    // Their own moves may have had another journal than this.
+    for &(_, account) in others.iter().filter(|it| estate.last_key(it.1) != it.1.account) {
+        let asking = member.verifier.has_moved(&member.client, account.named(old_head));
+        if within(HEAD_TIMEOUT, asking).await? {
+            setup.require_no_early_spend(account, true).await?;
+            checked.push(account);
+        }
+    }
+    setup.open_feeds(&checked)?;
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     // The marks say whether ids that were tried in another head may be used in this one.

@@ -68,16 +68,20 @@ async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
     firm.net.pay(NEXT, Output::new(1000, till)).await.unwrap();
     let thief = format!("--from {till} --key {} --own-member", file("till.key").display());
     firm.run_in(1, &format!("pay {} 1000 {thief}", firm.payee)).unwrap();
+    firm.run_in(1, &format!("rekey {till} --new-key {key} --key {owner} --only head")).unwrap();
 
     let (mut next, command) = (firm.config_in(1), firm.move_from(0, "first"));
     next["accounts"] = config["accounts"].take();
     let wallet = firm.serve("next", &next, |home| _ = run(home, &command)).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
     let command = command.replace(&firm.owner_key(), &owner);
     let refusal = try_run(&wallet.home, &command).unwrap_err();
     let feed = "/v1/incoming?account=till";
     let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");
     let is_answer = |it: &Value| is_held(it) || it["payments"].is_array();
     assert!(is_held(&wallet.until(Method::GET, feed, &Value::Null, is_answer).await));
+
+    assert_fails(&firm.home_with("bare", &next), "wallet init", "feed_from");
 
     // The wallet runs on, and never reads this file.
     next["accounts"]["till"]["feed_from"] = json!(refusal.split('"').nth(1).unwrap());
@@ -88,6 +92,10 @@ async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
     assert_eq!(page["payments"][0]["kind"], "sweep");
     let revocation = firm.net.ledger_client().revocation(&till).await.unwrap();
     assert!(revocation.is_some_and(|it| it.is_final));
+
+    // The first owner's move makes this journal, and the second owner's does not run again.
+    let other = firm.serve("other", &next, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    assert!(!is_held(&other.until(Method::GET, feed, &Value::Null, is_answer).await));
 }
 
 async fn interrupt_after_mark(firm: &Firm, home: &Path, command: &str) {
@@ -226,4 +234,21 @@ async fn no_journal_passes_over_a_head_into_which_only_the_ids_were_brought() {
         assert_fails(&home, command, "--unused");
     }
     run(&home, &format!("{init} --unused {}", firm.head(1)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a failed id is stopped after a head with no wallet")]
+async fn an_id_stays_failed_through_a_head_in_which_no_wallet_ran() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    assert_eq!(firm.pay_old("invoice", 1).await["status"], "failed");
+    firm.process.stop().await.unwrap();
+    run(&firm.home_with("second", &firm.config_in(1)), &firm.move_from(0, "first"));
+    firm.close(1).await;
+    let moving = |home: &Path| _ = run(home, &firm.move_from(1, "second"));
+    let report = firm.serve("third", &firm.config_in(2), moving).await.pay_old("invoice", 1).await;
+    assert!(
+        report["status"] == "failed",
+        "known issue: a failed id is stopped after a head with no wallet"
+    );
 }

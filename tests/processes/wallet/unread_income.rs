@@ -201,3 +201,28 @@ async fn a_second_wallets_webhook_holds_up_a_move_that_lacks_its_journal() {
     firm.stop_at_the_end().await;
     assert_both_fail(&firm, "refused", "the book notes a reader");
 }
+
+#[tokio::test]
+async fn a_reader_that_has_only_got_errors_holds_up_a_move() {
+    let (firm, ..) = firm_of_two_heads().await;
+    let reply = firm.call(Method::GET, "/v1/incoming?from=no-cursor", &Value::Null).await;
+    assert_eq!(reply["error"]["code"], "bad_request");
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    assert_both_fail(&firm, "refused", "a reader of /v1/incoming");
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_the_key_to_note_a_new_reader_gives_it_no_page() {
+    let (firm, ..) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
+    read_to_the_end(&other, "").await;
+    other.pay("after-the-reader", 1).await;
+    let rekey = format!("rekey {} --no-key --only head --key {}", firm.account, firm.owner_key());
+    firm.run_in(0, &rekey).unwrap();
+    other.status_when(|it| it["role"] == "replaced").await;
+    let reply = other.call(Method::GET, "/v1/incoming?all_assets=true", &Value::Null).await;
+    assert!(text(&reply["error"]["message"]).contains("lacks the key"), "{reply}");
+    read_to_the_end(&other, "").await;
+    read_to_the_end(&firm, "&all_assets=true").await;
+}

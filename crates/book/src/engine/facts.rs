@@ -47,7 +47,7 @@ impl<R: Rows> Engine<R> {
         self.facts.earlier_formers.contains(&address) || books_naming(address).any(is_firms)
     }
 
-    fn has_reader(&self, reader: Fact) -> bool {
+    pub fn has_reader(&self, reader: Fact) -> bool {
         self.memory.readers.contains(&reader) || self.memory.readers.len() >= MAX_FACTS
     }
 

@@ -38,7 +38,8 @@ impl Setup {
     }
 
     pub(super) async fn require_no_revived_key(&self, legacy: &Legacy) -> Result<()> {
-        if legacy.settled.is_none() && legacy.archived.is_empty() {
+        let is_bare = legacy.settled.is_none() && legacy.archived.is_empty();
+        if is_bare && legacy.adopted_heads.is_empty() {
             return Ok(());
         }
         let last_keys = self.last_keys(legacy)?;
@@ -58,6 +59,9 @@ impl Setup {
             let record = asked
                 .with_context(|| format!("no member shows the key of `accounts.{name}`"))?
                 .record;
+            if is_bare && uses_first && record.key == first {
+                continue;
+            }
             let is_chosen = record.key != first || (uses_first && record.rekeys > 0);
             ensure!(
                 is_chosen || last.is_some() || !uses_first,
@@ -72,7 +76,7 @@ impl Setup {
                  run `headwater rekey {account} --new-key KEY` here, and then this command"
             );
             let mut has_moved = false;
-            for head in legacy.heads() {
+            for head in &legacy.heads() | &legacy.adopted_heads {
                 let ask = |it: Node| async move {
                     verifier.has_moved(&it.client, account.named(head)).await
                 };

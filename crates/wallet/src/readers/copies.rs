@@ -13,7 +13,7 @@ use headwater_format::hash_of;
 
 use super::{FOLDER, Facts, stamp, write};
 
-const FIRST: &str = "first";
+pub(super) const FIRST: &str = "first";
 const HAS_PARTNER: &str = "has-partner";
 const RESTORED_IN_PLACE: &str = "restored-in-place";
 /// An id follows each of these two.

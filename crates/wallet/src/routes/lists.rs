@@ -145,6 +145,14 @@ async fn list_incoming(
     let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers).await?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
+    // A customer's own reading credits nobody. A reader that gets an error is still waiting for its income.
+    let is_firms = service.sub_accounts.origin(&grant).is_none();
+    let (account, token) = (service.accounts[name].address, grant.token());
+    let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
+    if let Some(reader) = &reader {
+        service.readers.note(reader, false).await.map_err(no_feed)?;
+        service.readers.enter(reader, &service.core).await.map_err(no_feed)?;
+    }
     let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     let feed = feed.for_caller(grant.as_ref().into(), service.sealing(&grant, name));
     let mut places = match query.from.as_deref() {
@@ -155,14 +163,6 @@ async fn list_incoming(
         }
         Some(cursor) => feed.places_in(cursor)?,
     };
-    // A customer's own reading credits nobody.
-    let is_firms = service.sub_accounts.origin(&grant).is_none();
-    let (account, token) = (service.accounts[name].address, grant.token());
-    let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
-    if let Some(reader) = &reader {
-        service.readers.note(reader, false).await.map_err(no_feed)?;
-        service.readers.enter(reader, &service.core).await;
-    }
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,
