@@ -90,9 +90,13 @@ async fn save(mut archiver: Archiver, follow: bool, out: Output) -> Result<()> {
     };
     let saved = archiver.finish()?;
     taken?;
-    let text = match saved.first.zip(saved.last) {
-        Some((first, last)) => {
-            format!("the archive has snapshots {first} to {last}; {} are new", saved.added)
+    let text = match saved.first.zip(saved.last).zip(saved.last_time_ms) {
+        Some(((first, last), time_ms)) => {
+            let time = headwater_wallet::Time(time_ms);
+            format!(
+                "the archive has snapshots {first} to {last}, and ends at {time}; {} are new",
+                saved.added
+            )
         }
         None => "the head has no history yet".into(),
     };

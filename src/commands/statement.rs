@@ -121,6 +121,7 @@ async fn source(args: &Args) -> Result<Source> {
             "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
         );
         given.iter().try_for_each(|it| archive.require_led_to_by(it))?;
+        archive.require_ends_with_keys_of(given.as_ref().unwrap_or(its))?;
         return Ok(Source::Archive(archive, args.ledger.client_if_given()?));
     }
     let client = args.node.client()?;

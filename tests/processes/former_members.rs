@@ -48,6 +48,17 @@ pub async fn cannot_make_up_history(net: &Net, paid: TransferId) {
         assert!(wallet.bears_out(&honest, paid, snapshot).await.unwrap());
     }
 
+    let ending = relay(liar.url.clone(), move |path, _, said| match path {
+        "/v1/status" => (said["history_from"], said["saved"]) = (snapshot.into(), snapshot.into()),
+        "/v1/barrier" => said["snapshot"] = snapshot.into(),
+        _ => {}
+    });
+    let (at, url, file) = (net.folder(member(0)), ending.await, root.join("newest.json"));
+    let save =
+        format!("archive save fork --url {url} --token-file token --manifest {}", file.display());
+    let refused = move || assert_fails(&at, &save, "does not lead to");
+    tokio::task::spawn_blocking(refused).await.unwrap();
+
     let first = serde_json::json!(newest.through(0));
     let denier = relay(net.plan().member(member(0)).api_url(), move |path, _, said| {
         if path.starts_with("/v1/manifest") {

@@ -12,6 +12,7 @@ mod deposit_tags;
 mod deposits;
 mod endpoints;
 mod exit;
+mod false_archives;
 mod false_records;
 mod former_members;
 mod group;

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_format::{Header, Manifest};
 
-use crate::Lineage;
 use crate::source::{Backing, Source, once_here, recent_certificate};
+use crate::{Archive, Lineage};
 
 pub(crate) struct Anchor {
     pub manifest: Manifest,
@@ -18,7 +18,7 @@ pub(crate) struct Anchor {
 
 impl Anchor {
     /// Fails unless a member's two ends lead to what all of `manifest`'s members have signed.
-    /// `archive verify` checks that of an archive.
+    /// An archive's must lead to its last certificate.
     pub async fn new(
         source: &Source,
         manifest: &Manifest,
@@ -30,8 +30,13 @@ impl Anchor {
         let signers = closing.map(|it| it.1).filter(|it| manifest.at(*it).speaks_for(manifest));
         let lineage = Lineage::new(manifest.head_id());
         let anchor = Self { manifest: manifest.clone(), signers, lineage };
-        let (Source::Member(client, _), Some((last, _))) = (source, closing) else {
-            return Ok(anchor);
+        let Some((last, _)) = closing else { return Ok(anchor) };
+        let client = match source {
+            Source::Member(client, _) => client,
+            Source::Archive(..) if signers.is_some() => return Ok(anchor),
+            Source::Archive(archive, _) => {
+                return anchor.require_in(archive, last).await.map(|()| anchor);
+            }
         };
         if signers.is_some() {
             anchor.lineage.trust(last.reference());
@@ -46,6 +51,21 @@ impl Anchor {
             anchor.require_tied(client, header, edition).await?;
         }
         Ok(anchor)
+    }
+
+    /// Every round of an archive is read, which ties the earlier ones to `closing`.
+    async fn require_in(&self, archive: &Archive, closing: &Header) -> Result<()> {
+        let last = archive.last_certificate()?;
+        last.verify_in_its_edition(&self.manifest)
+            .context("the archive's last certificate is false")?;
+        self.lineage.trust(last.header.reference());
+        let path = |from, to| std::future::ready(archive.ancestors(from, to));
+        ensure!(
+            self.lineage.has(closing.reference(), path).await?,
+            "the archive's snapshot {} does not lead to what the members have signed since",
+            closing.number
+        );
+        Ok(())
     }
 
     /// For a header that leads to a certificate of that edition. It goes by the closing certificate's

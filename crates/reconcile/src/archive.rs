@@ -125,6 +125,17 @@ impl Archive {
         Ok(())
     }
 
+    /// Fails if its last snapshot is from before some of `manifest`'s members had their keys.
+    pub fn require_ends_with_keys_of(&self, manifest: &Manifest) -> Result<()> {
+        ensure!(
+            manifest.at(self.last_certificate()?.header.edition()).speaks_for(manifest),
+            "the archive ends before a firm joined or replaced its keys, and the former keys could have \
+             made it up since: run `headwater archive save` again, or give the manifest of its time if \
+             you trust those keys"
+        );
+        Ok(())
+    }
+
     pub fn folder(&self) -> &Path {
         &self.folder
     }

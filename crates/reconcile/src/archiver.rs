@@ -16,10 +16,11 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use crate::Lineage;
 use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
 use crate::saved::require_saved;
-use crate::source::{fetch_rounds, newest_saved};
+use crate::source::{fetch_rounds, newest_saved, once_here, recent_certificate};
 use crate::trust::{Settled, settled_header, settlement};
 
 /// Rounds are written once they are this large or this old.
@@ -33,7 +34,11 @@ pub struct Archiver {
     ledger: Option<LedgerClient>,
     archive: Archive,
     chain: Chain,
-    /// No later round is written, as it is only certified so far.
+    /// The reader's own manifest, which may be later than the archive's.
+    trusted: Option<Manifest>,
+    /// What leads to the settlement, or to a certificate of all present members.
+    lineage: Lineage,
+    /// No later round is written, as it is only certified so far, perhaps by former keys.
     proven_saved: u64,
     /// As the main ledger last showed it.
     settled: Option<Header>,
@@ -49,6 +54,8 @@ pub struct Saved {
     /// The archive's first and last snapshots. None if it is empty.
     pub first: Option<u64>,
     pub last: Option<u64>,
+    /// The last snapshot's time. Only the member says that an open head has no later one.
+    pub last_time_ms: Option<u64>,
     pub added: u64,
 }
 
@@ -76,7 +83,7 @@ impl Archiver {
         if !folder.join(MANIFEST_FILE).try_exists()? {
             write_manifest(
                 &folder.join(MANIFEST_FILE),
-                &trusted.unwrap_or_else(|| shown.on_its_word()),
+                &trusted.clone().unwrap_or_else(|| shown.on_its_word()),
             )?;
         }
         let archive = Archive::open(folder)?;
@@ -95,6 +102,8 @@ impl Archiver {
             client: client.for_head(head),
             ledger,
             archive,
+            trusted,
+            lineage: Lineage::new(head),
             proven_saved: chain.after(),
             settled: None,
             chain,
@@ -161,7 +170,9 @@ impl Archiver {
     pub fn finish(mut self) -> Result<Saved> {
         self.write()?;
         let (first, last) = self.archive.snapshots().map(|all| all.into_inner()).unzip();
-        Ok(Saved { first, last, added: self.added })
+        let certificate = last.map(|_| self.archive.last_certificate()).transpose()?;
+        let last_time_ms = certificate.map(|it| it.header.time_ms);
+        Ok(Saved { first, last, last_time_ms, added: self.added })
     }
 
     fn is_empty(&self) -> bool {
@@ -217,6 +228,15 @@ impl Archiver {
         {
             let (manifest, settled) = (self.archive.manifest(), self.settled.as_ref());
             let Err(error) = require_saved(&self.client, manifest, settled, last).await else {
+                if !self.is_vouched_for().await? {
+                    ensure!(
+                        self.take_more(true).await?,
+                        "only former keys have signed the member's snapshot {}: run this again, \
+                         or use another member",
+                        last.number
+                    );
+                    continue;
+                }
                 self.proven_saved = last.number;
                 break;
             };
@@ -252,16 +272,45 @@ impl Archiver {
             self.follow_amendments(&rounds).await?;
         }
         self.chain.extend(&rounds).context("the member sent false history")?;
-        // No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
-        self.proven_saved =
-            self.proven_saved.max(self.chain.after().saturating_sub(MAX_OPEN_ROUNDS));
         let has_moved = !rounds.is_empty();
         self.unwritten_bytes += encoded_len(&rounds);
         self.unwritten.extend(rounds);
+        if has_moved && self.is_vouched_for().await? {
+            // No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
+            self.proven_saved =
+                self.proven_saved.max(self.chain.after().saturating_sub(MAX_OPEN_ROUNDS));
+        }
         if self.unwritten_bytes >= FILE_BYTES {
             self.write()?;
         }
         Ok(has_moved)
+    }
+
+    /// Whether the present members or the settlement stand behind the rounds so far. Former keys
+    /// can sign any chain. If it is false, later rounds may yet show that. Fails on another chain.
+    async fn is_vouched_for(&self) -> Result<bool> {
+        let Self { client, lineage, .. } = self;
+        let own = self.archive.manifest();
+        let newest = self.trusted.as_ref().filter(|it| it.edition() > own.edition()).unwrap_or(own);
+        let is_former = |it: &&Header| !newest.at(it.edition()).speaks_for(newest);
+        let Some(last) = self.chain.last().filter(is_former) else { return Ok(true) };
+        if let Some(settled) = &self.settled {
+            lineage.trust(settled.reference());
+        }
+        if lineage.above(last.number).is_none() {
+            let later = recent_certificate(client, newest).await?;
+            if later.verify(newest).is_err() {
+                return Ok(false);
+            }
+            lineage.trust(later.header.reference());
+        }
+        let path = |from, to| async move { Ok(once_here(|| client.ancestors(from, to)).await?) };
+        ensure!(
+            lineage.has(last.reference(), path).await?,
+            "the member's snapshot {} does not lead to what the members have signed since",
+            last.number
+        );
+        Ok(true)
     }
 
     /// Takes up the manifests that the archive's own leads to, by the end of these `rounds`.

@@ -34,12 +34,7 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
     );
     let (first, last) = archive.snapshots().context("the archive has no snapshots")?.into_inner();
     // The chain below ties every earlier snapshot to this one.
-    ensure!(
-        manifest.at(archive.last_certificate()?.header.edition()).speaks_for(manifest),
-        "the archive ends before a firm joined or replaced its keys, and the former keys could have \
-         made it up since: run `headwater archive save` again, or give the manifest of its time if \
-         you trust those keys"
-    );
+    archive.require_ends_with_keys_of(manifest)?;
     let (mut chain, mut transfers) = (Chain::new(manifest, first - 1), 0);
     let mut replay = (first == 1).then(Replay::default);
     while chain.after() < last {
