@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_client::api::{Condition, ErrorCode};
+use headwater_client::api::{Condition, ErrorCode, Membership};
 use headwater_client::{Client, Error};
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
@@ -121,8 +121,7 @@ impl Archiver {
         self.settled = settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
         let has_settled = self.follow_once().await?;
         ensure!(
-            self.client.status().await?.member.membership
-                != headwater_client::api::Membership::Left,
+            has_settled || self.client.status().await?.member.membership != Membership::Left,
             "this firm has left the head, so the archive ends where all agreed on that: get any later snapshots from a member"
         );
         let newest = newest_saved(&self.client).await;

@@ -1,5 +1,6 @@
 //! A firm that has joined, or one that is leaving, can get all its money out.
 
+use headwater_client::api::{Condition, Membership};
 use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::PublicKey;
 
@@ -15,8 +16,12 @@ struct Joiner {
     _ports: Plan,
 }
 
-/// Its node runs, with the fuel for the head's present fee.
 async fn joiner(net: &Net, other_changes: &str) -> Joiner {
+    joiner_beside(net, &[0, 1], other_changes).await
+}
+
+/// Its node runs, with the fuel for the head's present fee.
+async fn joiner_beside(net: &Net, stayers: &[usize], other_changes: &str) -> Joiner {
     let ports = Plan::new(spec(2)).unwrap();
     let [address, api] = [0, 1].map(|it| ports.member(member(it)).peer_address());
     let folder = net.root().join("joiner");
@@ -27,7 +32,7 @@ async fn joiner(net: &Net, other_changes: &str) -> Joiner {
     let approve = propose(net, "next.json", &changes);
     let listed = format!("[peers]\n{funds} = \"{address}\"");
     (0..2).for_each(|index| edit_settings(net, index, |it| it.replace("[peers]", &listed)));
-    let (process, client) = start_joiner(net, &folder, &api, &[0, 1]).await;
+    let (process, client) = start_joiner(net, &folder, &api, stayers).await;
     Joiner { folder, funds, process, client, approve, _ports: ports }
 }
 
@@ -191,4 +196,21 @@ async fn a_group_closes_by_itself_if_a_joiner_and_its_peer_vanish_at_the_turn() 
         Ok(head.certificate.number())
     });
     assert!(settled.await.unwrap() >= last.number);
+}
+
+#[tokio::test]
+async fn a_leaver_archives_all_of_a_head_that_settled_at_its_turn() {
+    let net = Net::funded(spec(2)).await;
+    let joiner = joiner_beside(&net, &[0], "--leave 1").await;
+    at(&net, 1, &format!("{} --most-owned {DEPOSIT}", joiner.approve)).unwrap();
+    at(&net, 0, &joiner.approve).unwrap();
+    // No round can follow the turn without the joiner.
+    joiner.process.kill();
+    net.wait_for_status(member(1), |it| it.membership == Membership::Left).await;
+    at(&net, 0, "close --yes --least-snapshot 1").unwrap();
+    let last = net.wait_for_status(member(1), |it| it.condition == Condition::Settled).await.saved;
+
+    let saved = at(&net, 1, &format!("archive save books {}", ledger(&net))).unwrap();
+    assert_eq!(saved["last"], last);
+    assert_eq!(run(net.root(), &format!("archive verify books {}", net.naming()))["last"], last);
 }
