@@ -251,9 +251,14 @@ async fn learn_ids(service: &ServiceState) -> Option<()> {
                 let mut named = ids.iter().filter_map(|it| Some((it.id.as_ref()?, it)));
                 named.try_for_each(|(id, it)| {
                     wallet.learn_from_partner(id, |ending| it.tells(ending))
-                })
+                })?;
+                std::io::Result::Ok(wallet.knows_all())
             };
-            service.core.inspect(learn).await?.ok()?;
+            // A wallet can list its ids before it has read enough to learn anything of them.
+            if !service.core.inspect(learn).await?.ok()? {
+                sleep(INTERVAL).await;
+                continue;
+            }
         }
         first = page.last().map_or(first, |(last, ..)| last.next());
         if page.len() < MAX_LIMIT {

@@ -61,7 +61,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// The same, and nothing shows that its ids may also have ended elsewhere.
-    pub(super) fn knows_all(&self) -> bool {
+    pub fn knows_all(&self) -> bool {
         let is_elsewhere = matches!(
             self.preparation.bar,
             Some(
