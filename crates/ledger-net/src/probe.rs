@@ -24,6 +24,8 @@ use crate::{LedgerClient, LedgerError, now};
 /// As large as a contest among the most members, as a path may drop only large packets.
 const PROBE_INPUTS: u8 = 64;
 const MOST_PROBES: usize = 8;
+/// The lease has lapsed by then, and more would only load a gateway that may be overloaded.
+const QUICK_REPEATS: u64 = 3 * REPEATS_PER_BLOCK as u64;
 
 /// Probes one endpoint at once, and then about once a block: `block_ms` is sent at every endpoint's views.
 /// `answered` has when the newest answered probe of any endpoint left. It wakes its receivers only
@@ -46,9 +48,13 @@ pub(crate) async fn keep_probing(
             }
         }
     };
+    let mut took_ms = 0;
     loop {
         let interval = || Duration::from_millis(probe_interval_ms(*block_ms.borrow()));
-        let sent = until_answered(send, interval, takes_offers).await;
+        // A gateway that is only slow would be slowed further by repeats.
+        let usual = Duration::from_millis(2 * took_ms);
+        let sent = until_answered(send, interval, usual, takes_offers).await;
+        took_ms = now().ms_since(sent);
         let interval_ms = probe_interval_ms(*block_ms.borrow());
         answered.send_if_modified(|newest| {
             let is_news = newest.is_none_or(|it| now().ms_since(it) / 3 >= interval_ms);
@@ -68,6 +74,7 @@ pub(crate) async fn keep_probing(
 async fn until_answered<T: Send + 'static, F>(
     send: impl Fn() -> F,
     interval: impl Fn() -> Duration,
+    usual: Duration,
     takes_offers: &AtomicBool,
 ) -> T
 where
@@ -75,7 +82,8 @@ where
 {
     let mut retry = Retry::new("the main ledger for offers", LONGEST_RETRY);
     let (mut tries, interval) = (Tries::new(MOST_PROBES), || interval().min(LONGEST_GAP));
-    let (mut next_at, mut is_late) = (Instant::now() + interval(), false);
+    let (mut next_at, mut repeats) =
+        (Instant::now() + interval().max(usual.min(LONGEST_GAP)), 0_u64);
     tries.begin(send());
     loop {
         tokio::select! {
@@ -85,15 +93,16 @@ where
                 if let Some(answer) = retry.note(answer) {
                     return answer;
                 }
-                if is_late {
+                if repeats > 0 {
                     continue;
                 }
                 retry.wait().await;
                 next_at = Instant::now() + interval();
             }
             () = sleep_until(next_at) => {
-                is_late = true;
-                next_at = after_about(interval() / REPEATS_PER_BLOCK, &mut rand::rng());
+                repeats += 1;
+                let per_block = if repeats < QUICK_REPEATS { REPEATS_PER_BLOCK } else { 1 };
+                next_at = after_about(interval() / per_block, &mut rand::rng());
             }
         }
         tries.begin(send());
@@ -104,4 +113,21 @@ fn probe() -> Transfer {
     let inputs = (0..PROBE_INPUTS).map(|byte| EntryId([byte; 32])).collect();
     let operation = Some(Box::new(Operation::Settle { head: HeadId::default(), last: None }));
     Body { operation, ..Body::new(inputs, Vec::new()) }.sign([&SecretKey::from_seed([0; 32])])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_gateway_gets_no_repeats_and_a_silent_one_soon_only_one_a_block() {
+    let (block, takes_offers) = (Duration::from_secs(1), &AtomicBool::new(true));
+    for (takes_blocks, usual_blocks, most) in [(4, 8, 1), (1_000, 0, 1_200)] {
+        let sent = std::cell::Cell::new(0);
+        let send = || {
+            sent.set(sent.get() + 1);
+            async move {
+                tokio::time::sleep(takes_blocks * block).await;
+                Ok(())
+            }
+        };
+        until_answered(send, || block, usual_blocks * block, takes_offers).await;
+        assert!(sent.get() <= most, "{} were sent", sent.get());
+    }
 }
