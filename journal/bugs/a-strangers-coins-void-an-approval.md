@@ -11,7 +11,8 @@ It must be the oldest: fuel that came after a backup is unknown to it. We first 
 
 **Options not taken.** A secret amount has only some thousand values, and does nothing in a view that dust has filled. Spending all working fuel at once would make an owed header borrow from the reserve.
 
-**What stays.** A view does not say who made an entry. If the key's own fee for other work lands during the same restart as a stranger's coins, the view is that of a take-back, and the approval goes.
+**Still open.** A view does not say who made an entry. If the key's own fee for other work lands during the same restart as a stranger's coins, the view is that of a take-back, and the approval goes.
+`an_approval_outlasts_a_restart_with_both_a_strangers_coins_and_its_keys_own_fee` is expected to fail. It signs that fee itself, in the node's place.
 
 **Cost.** While an approval stands, each change of the fuel key's entries adds a record to the log.
 

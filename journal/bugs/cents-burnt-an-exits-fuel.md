@@ -11,6 +11,9 @@
 **Options not taken.** With only two turns, an honest source that had used them would lose a fortune in an asset, which looks just like a cent. Comparing base units with the fee would lose one bar of gold.
 A node makes the same guess, but only in the last 13 blocks, where waiting risks a rollback, and it keeps four fees.
 
-**Cost.** A liar can still cost four contests, and pays at least the least deposit for the last two. An honest source's third gain waits until 15 blocks are left.
+**Still open.** A liar should get two contests at most. It can still cost four, and pays at least the least deposit for the last two.
+`worthless_gains_in_another_asset_cost_two_contests_at_most` is expected to fail.
+
+**Cost.** An honest source's third gain waits until 15 blocks are left.
 
 **Test.** `gains_in_another_asset_that_are_shown_one_by_one_cost_four_contests`.

@@ -14,9 +14,12 @@ Once the folder opens it is dropped, and the real member is given the order.
 | Start the whole node on an empty store | [Its greeting once lost a payment](a-start-without-its-log.md), and it would need a restart when the errors pass. |
 
 **A slip.** A model tester found that this member's status, served as it was, invented facts: it blamed healthy peers, said that history was being filled in, and called a sound group leaderless.
-The first two are now left out. A group's node goes on refusing, as its mates give the status and take orders. If none of the three can read its log, `headwater exit` closes.
+The first two are now left out. A group's node goes on refusing, as its mates give the status and take orders.
 
 **Still open.** `saved` shows as 0, since the field cannot say "unknown", and the kit's snapshot may not be saved. `a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved` is expected to fail.
+
+**Also open.** If none of a group's nodes can read its log, none gives a status or takes an order, and only `headwater exit` closes.
+`a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log` is expected to fail.
 
 **Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile.
 

@@ -21,4 +21,5 @@ A view lists only 64 entries, and a model tester hid a trace with a stranger's d
 
 - A node that reached neither the ledger nor all peers between the take-back and the restore has left nothing outside its disk. No rule can tell that from a restart.
 - The trace needs working fuel, and a block within two of the start.
-- A stranger's few coins [count only if the key has also spent](../bugs/a-strangers-coins-void-an-approval.md) since the log last saw it. Its operator must then approve again.
+
+**A known issue.** A stranger's few coins [void an approval if the key has also spent](../bugs/a-strangers-coins-void-an-approval.md) since the log last saw it. Its operator must then approve again.

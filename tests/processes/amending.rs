@@ -5,6 +5,7 @@ mod exits;
 mod group_keys;
 mod kits;
 mod leavers;
+mod shared_keys;
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};

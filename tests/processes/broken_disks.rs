@@ -178,16 +178,22 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
     }
 }
 
-/// Returns once member 0 answers. Gives each segment's path, and where it is meanwhile.
-async fn start_on_unreadable_log(net: &Net) -> Vec<(PathBuf, PathBuf)> {
-    let files = net.data_folder(member(0)).read_dir().unwrap().map(Result::unwrap);
+/// Gives each segment's path, and where it is meanwhile.
+fn make_log_unreadable(data: &Path, aside: &Path) -> Vec<(PathBuf, PathBuf)> {
+    let files = data.read_dir().unwrap().map(Result::unwrap);
     let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
-    let moves = Vec::from_iter(segments.map(|it| (it.path(), net.root().join(it.file_name()))));
+    let moves = Vec::from_iter(segments.map(|it| (it.path(), aside.join(it.file_name()))));
     for (segment, away) in &moves {
         fs::rename(segment, away).unwrap();
         // A link to itself fails every read, even root's.
         std::os::unix::fs::symlink(segment, segment).unwrap();
     }
+    moves
+}
+
+/// Returns once member 0 answers, with the moves of [`make_log_unreadable`].
+async fn start_on_unreadable_log(net: &Net) -> Vec<(PathBuf, PathBuf)> {
+    let moves = make_log_unreadable(&net.data_folder(member(0)), net.root());
     let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
     node.start().unwrap();
     let answers = || async {
@@ -271,4 +277,41 @@ async fn a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved() {
     start_on_unreadable_log(&net).await;
     let shown = status_without_log(&net, saved).await.saved;
     assert!(shown >= saved, "known issue: a node without its log shows 0 as saved");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a group with no readable log gives no status")]
+async fn a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(0));
+    let net = Net::funded(spec).await;
+    let machines = [0, 1, 2].map(|number| member(0).machine(number));
+    for id in machines {
+        net.machine(id).kill();
+        let moves = make_log_unreadable(&net.machine_data_folder(id), &net.machine_folder(id));
+        assert!(!moves.is_empty());
+    }
+    machines.into_iter().for_each(|id| net.machine(id).start().unwrap());
+    for id in machines {
+        wait_for_log(net.machine(id), "this node waits until it can read").await;
+    }
+    let clients = machines.map(|id| net.machine_client(id).unwrap());
+    // Twice as long as a lone node refuses.
+    for _ in 0..40 {
+        for client in &clients {
+            match client.status().await {
+                Ok(status) => return assert_eq!(status.member.condition, Condition::Halted),
+                Err(error) => assert!(error.code().is_none_or(|it| it == ErrorCode::NotReady)),
+            }
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let answer = || async {
+        match clients[0].status().await {
+            Err(error) if !error.to_string().contains("data folder") => Err(error.into()),
+            answer => Ok(answer),
+        }
+    };
+    let answer = wait_for(Some(net.machine(machines[0])), answer).await.unwrap();
+    assert!(answer.is_ok(), "known issue: a group with no readable log gives no status");
 }

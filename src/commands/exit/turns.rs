@@ -24,16 +24,31 @@ impl Turns {
     }
 }
 
-#[test]
-fn gains_in_another_asset_that_are_shown_one_by_one_cost_four_contests() {
-    let terms = Terms { window_blocks: 180, ..Terms::default() };
-    let contests = |gains: &[Asset]| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The blocks left at each contest, if a source shows such gains in every block.
+    fn contests(gains: &[Asset]) -> Vec<u64> {
+        let terms = Terms { window_blocks: 180, ..Terms::default() };
         let mut turns = Turns::default();
         let is_heeded =
             |&left: &u64| turns.take(gains, &terms, left).map(|it| turns = it).is_some();
         Vec::from_iter((1..=180).rev().filter(is_heeded))
-    };
-    assert_eq!(contests(&[]), [180, 90]);
-    assert_eq!(contests(&[Asset(1)]), [180, 90, 15, 4]);
-    assert_eq!(contests(&[Asset::COIN]).len(), 180);
+    }
+
+    #[test]
+    fn gains_in_another_asset_that_are_shown_one_by_one_cost_four_contests() {
+        assert_eq!(contests(&[]), [180, 90]);
+        assert_eq!(contests(&[Asset(1)]), [180, 90, 15, 4]);
+        assert_eq!(contests(&[Asset::COIN]).len(), 180);
+    }
+
+    /// The gains are cents. A fix must tell `take` so, as it knows only their asset.
+    #[test]
+    #[should_panic(expected = "known issue: worthless gains get more than two contests")]
+    fn worthless_gains_in_another_asset_cost_two_contests_at_most() {
+        let paid = contests(&[Asset(1)]).len();
+        assert!(paid <= 2, "known issue: worthless gains get more than two contests");
+    }
 }

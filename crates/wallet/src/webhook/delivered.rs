@@ -219,6 +219,24 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a webhook widened at the upgrade skips assets")]
+    fn a_webhook_that_gets_all_assets_at_the_upgrade_posts_those_that_it_had_passed() {
+        let journal = tempfile::tempdir().unwrap();
+        let address = Address::owner_only(SecretKey::generate().public());
+        // What 0.8.0 kept for a webhook that posted only the coin.
+        let cursor = format!("90.{}", HeadMark::of(headwater_format::HeadId([1; 32])).put_on(0));
+        write(&journal.path().join(FILE), &[(address.to_string(), cursor)].into()).unwrap();
+        let delivered = Delivered::read(journal.path(), &mut Vec::new()).unwrap();
+        let [coin, assets] =
+            [COIN, (true, false)].map(|sort| delivered.place_of((address, Part::Own), sort));
+        assert_eq!(coin, Some(Cursor::start_of(90)));
+        assert!(
+            assets.unwrap_or_default() == Cursor::default(),
+            "known issue: a webhook widened at the upgrade skips assets"
+        );
+    }
+
+    #[test]
     fn cursors_by_name_pass_only_to_addresses_that_were_posted_before() {
         let journal = tempfile::tempdir().unwrap();
         let all @ [old, new, till, silent] =

@@ -1,6 +1,6 @@
 //! An approval counts only while its operator stands by it.
 
-use headwater_format::{Rekey, encode};
+use headwater_format::{Body, Output, Rekey, encode};
 use headwater_head::LeaversRisk;
 
 use super::*;
@@ -252,6 +252,37 @@ fn an_approval_outlasts_a_restart_in_which_a_stranger_pays_the_fuel_key() {
         }
         Ok(())
     });
+}
+
+/// Whether an approval outlasts a restart in which its fuel key pays a fee, and gets that many gifts.
+fn outlasts_its_keys_fee(gifts: usize) -> Verdict<bool> {
+    let mut story = rekeying()?;
+    story.approve(STAYER);
+    story.run_blocks(1)?;
+    story.vanish(STAYER);
+    // It stands for routine work that the node had sent just before it stopped.
+    let (key, fee) = (story.world.firms[STAYER].keys.fuel.clone(), 100);
+    let fuel = story.world.ledger.entries(&address(&key), Asset::COIN, None, 64).entries;
+    let payer = fuel.iter().max_by_key(|it| it.entry.amount).unwrap();
+    let change = Output::new(payer.entry.amount - fee, address(&key));
+    let body = Body { fee, ..Body::new(vec![payer.id], vec![change]) };
+    story.world.ledger.offer(body.sign([&key])).unwrap();
+    for _ in 0..gifts {
+        story.world.ledger.faucet(&[Entry::new(9, address(&key))]).unwrap();
+    }
+    story.run_blocks(2)?;
+    story.away.clear();
+    story.world.start(STAYER);
+    story.run_blocks(6)?;
+    Ok(story.status(STAYER)?.amendment.is_some())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gift and a fee void an approval")]
+fn an_approval_outlasts_a_restart_with_both_a_strangers_coins_and_its_keys_own_fee() {
+    assert!(outlasts_its_keys_fee(0).unwrap(), "the fee alone voids it");
+    let stands = outlasts_its_keys_fee(1).unwrap();
+    assert!(stands, "known issue: a gift and a fee void an approval");
 }
 
 #[test]

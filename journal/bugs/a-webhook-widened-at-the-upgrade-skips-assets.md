@@ -1,0 +1,13 @@
+# A webhook that gets `all_assets` at the upgrade skips what it had passed
+
+**Found by** a model tester, on real processes. It is still open.
+
+**How it showed.** A wallet of 0.8.0 posted only the coin, and passed a deposit of EUR. It was upgraded and given `all_assets` at one restart. Later EUR was posted, but that deposit never was.
+
+**Cause.** The file of 0.8.0 has one place for an address, and does not say which assets were posted. `place_of` lets [that place stand for all](a-cursor-passed-what-was-asked-later.md) that the first start asks for.
+
+**Option not taken.** Starting the other assets from their first item would post them all again at each webhook that already had `all_assets`.
+
+**Until it is fixed.** Start 0.9.0 once with the webhook's old settings, and add `all_assets` or `offers` at a second restart.
+
+**Test.** `a_webhook_that_gets_all_assets_at_the_upgrade_posts_those_that_it_had_passed` is expected to fail.
