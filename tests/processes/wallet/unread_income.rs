@@ -226,3 +226,20 @@ async fn a_copy_that_lacks_the_key_to_note_a_new_reader_gives_it_no_page() {
     read_to_the_end(&other, "").await;
     read_to_the_end(&firm, "&all_assets=true").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a move misses a reader that came after the settlement")]
+async fn nor_by_a_reader_that_first_asks_such_a_wallet_after_the_settlement() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
+    for amount in [250, 350] {
+        firm.net.pay(member(1), Output::new(amount, firm.account)).await.unwrap();
+    }
+    settle(&firm).await;
+    other.pay_old("late", 1).await;
+    let page = other.call(Method::GET, "/v1/incoming?limit=1", &json!({})).await;
+    assert_eq!(page["caught_up"], false, "{page}");
+    firm.stop_at_the_end().await;
+    let moved = crate::support::try_run(&firm.home_with("next", &config), INIT);
+    assert!(moved.is_err(), "known issue: a move misses a reader that came after the settlement");
+}
