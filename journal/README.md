@@ -104,8 +104,10 @@ A member that is three machines.
 - [A slow leader, and a slow member](decisions/a-slow-leader.md)
 - [A failed hand-over spent its heir's turn](bugs/a-failed-hand-over-spent-a-turn.md)
 - [Slow followers kept deposing each leader](bugs/slow-followers-kept-deposing-the-leader.md)
-- [A wallet is slow to leave a cut-off node if its group has one DNS name](bugs/a-group-with-one-name.md)
+- [A wallet was slow to leave a cut-off node if its group had one DNS name](bugs/a-group-with-one-name.md)
 - [Followers were not ready during any amendment](bugs/followers-were-not-ready-in-an-amendment.md)
+- [A group's history was split over folders of which none could pay](bugs/a-groups-store-was-split.md)
+- [An old head key stayed in its group](bugs/an-old-head-key-stayed-in-its-group.md)
 
 ### Storage and history
 
@@ -154,6 +156,11 @@ The entries before the book describe the wallet of earlier releases, and why it 
 - [A faster wallet](decisions/a-faster-wallet.md)
 - [One type for the manifests that a process knows](decisions/one-known-manifest.md)
 - [The wallet's defaults](decisions/the-wallets-defaults.md)
+- [Counting work and trials, with no clock](decisions/counting-work-and-trials.md)
+- [What the wallets' simulator allows where a wallet cannot see](decisions/endings-behind-a-gap.md)
+- [Scouts in a mass close](decisions/scouts-in-a-mass-close.md)
+- [What a move may believe](decisions/what-a-move-may-believe.md)
+- [What can hold an exit](decisions/what-can-hold-an-exit.md)
 
 ### Trading and changing a head
 
@@ -277,6 +284,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [`exit` gave up at a busy or lagging gateway](bugs/exit-gave-up-at-a-busy-gateway.md)
 - [Low fuel refused an order to close](bugs/low-fuel-refused-an-order.md)
 - [A scout's second request always hung](bugs/a-scouts-second-request-always-hung.md)
+- [One read error ended a watchtower at its start](bugs/a-read-error-ended-a-starting-watchtower.md)
+- [An exit waited for ever once a turn had replaced its key](bugs/a-turn-overtook-an-exit.md)
+- [A lying source burnt an exit's fuel with cents](bugs/cents-burnt-an-exits-fuel.md)
 
 ### Disks that fail or hang
 
@@ -424,10 +434,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A node with a store still grew in memory](bugs/memory-with-a-store-still-rose.md)
 - [One caller fills the queue of old look-ups](bugs/one-caller-fills-the-queue-of-old-look-ups.md)
 - [One unreadable object stopped all volumes](bugs/one-cold-object-stopped-all-volumes.md)
-- [Peers cannot stand in for a volume](bugs/peers-cannot-stand-in-for-a-volume.md)
-- [Volumes that a lost disk left can stay in the object store](bugs/a-lost-disks-volumes-stay.md)
+- [Peers could not stand in for a volume](bugs/peers-cannot-stand-in-for-a-volume.md)
+- [Volumes that a lost disk left stayed in the object store](bugs/a-lost-disks-volumes-stay.md)
 - [A restore in place hid a reader from the move](bugs/a-restore-in-place-hid-a-reader.md)
-- [A leaver that is put back from a backup vouches for a later payment](bugs/a-restored-leaver-vouches.md)
+- [A leaver that was put back from a backup vouched for a later payment](bugs/a-restored-leaver-vouches.md)
+- [Expired parts that a settlement needs never reached the store](bugs/needed-parts-never-reached-the-store.md)
 
 ### Amendments and trades
 
@@ -439,24 +450,27 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [One busy round of another asset stopped a wallet's feed for good](bugs/a-full-page-stopped-the-feed.md)
 - [A joiner could not exit with its own kit or folder](bugs/a-joiner-could-not-exit.md)
 - [A joiner's late `rekey` closed the head](bugs/a-joiners-late-rekey.md)
-- [A joiner's watchtower that is not ready closes the head](bugs/a-joiners-watchtower-lacked-fuel.md)
+- [A joiner's watchtower that lacked fuel closed the head](bugs/a-joiners-watchtower-lacked-fuel.md)
 - [A feed or webhook that fell behind never caught up](bugs/a-late-feed-never-caught-up.md)
-- [A firm that has left cannot read its own history](bugs/a-leaver-cannot-read-its-history.md)
+- [A firm that had left could not read its own history](bugs/a-leaver-cannot-read-its-history.md)
 - [A leaver was let go with a deposit, a list or a transfer under way](bugs/a-leaver-left-money-behind.md)
 - [A leaver vouched for snapshots, and readiness ignored amendments](bugs/a-leaver-still-answered.md)
 - [A node or watchtower kept a dropped proposal](bugs/a-node-kept-a-dropped-proposal.md)
 - [A higher fee that was never agreed stopped withdrawals](bugs/a-withdrawn-fee-took-the-fuel.md)
 - [An amendment took keys that serve another head](bugs/an-amendment-took-another-heads-keys.md)
 - [Fuel was judged by only one of two dispute fees](bugs/fuel-judged-by-one-fee.md)
-- [Nobody can fetch from a leaver after the turn](bugs/nobody-fetches-from-a-leaver.md)
+- [Nobody could fetch from a leaver after the turn](bugs/nobody-fetches-from-a-leaver.md)
 - [Version 1 receipts and a store's archive failed after an amendment](bugs/old-papers-after-an-amendment.md)
 - [`HeadwaterHalted` paged a firm that had left](bugs/a-firm-that-had-left-was-paged.md)
 - [A firm that had yet to join said that it closes the head](bugs/a-joiner-said-that-it-closes.md)
 - [A firm that had left closed a head whose members were waiting](bugs/a-leaver-closed-a-waiting-head.md)
 - [A leaver that lost its disk took transfers again](bugs/a-wiped-leaver-took-transfers.md)
 - [Receipts went by an announced manifest](bugs/receipts-went-by-an-announced-manifest.md)
-- [The node of a firm that has left stays `closing`](bugs/a-leavers-node-stays-closing.md)
-- [A stranger's small payment voids an approval during a restart](bugs/a-strangers-coins-void-an-approval.md)
+- [The node of a firm that has left stayed `closing`](bugs/a-leavers-node-stays-closing.md)
+- [A stranger's small payment voided an approval during a restart](bugs/a-strangers-coins-void-an-approval.md)
+- [A node that fell back to 0.8.0 forgot its approval](bugs/a-fallback-forgot-an-approval.md)
+- [A leaver's whole archive was called short](bugs/a-leavers-whole-archive-was-called-short.md)
+- [`--despite-pending` let a joiner's `rekey` close the head](bugs/despite-pending-let-a-joiners-rekey-in.md)
 
 ### Changes of an account's key
 
@@ -487,7 +501,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Unpaid ids were kept from the next head](bugs/ids-that-the-old-key-had-taken.md)
 - [`send` swept to an address that had spent](bugs/sending-a-sweep-to-a-used-address.md)
 - [A pair's hand-over paid rescued money to a stolen owner key](bugs/a-hand-over-paid-a-stolen-owner.md)
-- [A replaced key spends in the next head, and on the main ledger](bugs/a-replaced-key-came-back.md)
+- [A replaced key spent in the next head, and on the main ledger](bugs/a-replaced-key-came-back.md)
 - [A stolen key's money could not all be rescued](bugs/a-stolen-keys-money-could-not-all-be-rescued.md)
 - [An old record passed for a change of key](bugs/an-old-record-passed-for-the-present.md)
 - [`rekey --book` took a closed book for an adopted one](bugs/a-closed-book-was-taken-for-adopted.md)
@@ -498,6 +512,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A thief's early links changed an ending](bugs/a-thiefs-early-links-changed-an-ending.md)
 - [A thief's note lengthened a former address's feed](bugs/a-thiefs-note-lengthened-a-feed.md)
 - [Copies of a revocation filled the queue for one fee](bugs/copies-of-a-revocation-filled-the-queue.md)
+- [A stolen head key took a deposit](bugs/a-stolen-head-key-took-a-deposit.md)
 
 ### The wallet and its ids
 
@@ -558,7 +573,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Ids that a move left behind](bugs/ids-that-a-move-left-behind.md)
 - [Income that nobody had seen came back as a sweep](bugs/income-came-back-as-a-sweep.md)
 - [Many entries froze a wallet](bugs/many-entries-froze-a-wallet.md)
-- [The hold `no_ledger` has two faults of its own](bugs/no-ledger-holds-too-much.md)
+- [The hold for a lost ledger had two faults of its own](bugs/no-ledger-holds-too-much.md)
 - [One customer's token took the wallet's memory, or held up its webhook](bugs/one-customer-took-the-wallet.md)
 - [Orders from just after the settlement](bugs/orders-around-the-settlement.md)
 - [Orders held the wrong money](bugs/orders-held-the-wrong-money.md)
@@ -592,12 +607,52 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A journal that was made again honoured the old head's `since`](bugs/a-remade-journal-honoured-an-old-since.md)
 - [A standby's `init` was refused after a move that had passed](bugs/a-standby-could-not-follow-a-move.md)
 - [A standby cancels an order that was sent again with a new token](bugs/a-standby-goes-by-an-orders-old-token.md)
-- [A library calls a `whole` batch refused after a lost reply](bugs/a-whole-batch-is-refused-after-a-lost-reply.md)
+- [A library called a `whole` batch refused after a lost reply](bugs/a-whole-batch-is-refused-after-a-lost-reply.md)
 - [`init --after` followed the head before last, and an id was paid again](bugs/init-followed-the-head-before-last.md)
 - [New money at an earlier head's former address was never credited](bugs/new-money-at-an-old-former-address.md)
 - [A probe that hangs holds up the next](bugs/probes-go-one-at-a-time.md)
-- [Three slips in our own fixes](bugs/three-slips-in-late-fixes.md)
 - [A pair with a slow leader saves nothing for minutes](bugs/a-slow-leader-of-a-pair.md)
+- [A watchtower took a damaged slot for a torn one](bugs/a-damaged-vault-passed-for-a-torn-one.md)
+- [A failed id reads `stopped` after a head in which no wallet ran](bugs/a-failed-id-is-stopped-after-an-idle-head.md)
+- [A fee key bid too little, and `rekey` took none](bugs/a-fee-key-bid-too-little.md)
+- [A follower copied records that did not decode](bugs/a-follower-copied-undecodable-records.md)
+- [A member set a statement's balances by saying that its history starts late](bugs/a-late-start-gave-a-member-a-say.md)
+- [A leader's term was signed by its old key](bugs/a-leaders-term-was-signed-by-its-old-key.md)
+- [`withdraw` showed a like withdrawal's number](bugs/a-like-withdrawals-number-was-shown.md)
+- [A limited token was told to run `pay --id` again](bugs/a-limited-token-was-told-to-run-again.md)
+- [A mate's tip was not bounded](bugs/a-mates-tip-was-not-bounded.md)
+- [A move misses a reader that the book cannot note](bugs/a-move-misses-a-late-reader.md)
+- [A move left a replaced key good on the main ledger](bugs/a-move-revoked-no-key.md)
+- [A group's node with no mate closed on an old snapshot](bugs/a-node-with-no-mate-took-a-plain-order.md)
+- [A node without the new keys approved them](bugs/a-node-without-new-keys-approved-them.md)
+- [A page dropped its warnings once a close began](bugs/a-page-dropped-its-doubts-in-a-close.md)
+- [A quick candidate gave up on a slow voter](bugs/a-quick-candidate-gave-up-on-a-slow-voter.md)
+- [A restarted wallet listed nothing to claim](bugs/a-restarted-wallet-listed-nothing-to-claim.md)
+- [A true settlement let a member end a statement anywhere](bugs/a-settlement-vouched-for-any-end.md)
+- [An old input was called missing while its spender was being looked for](bugs/a-spent-input-was-called-missing.md)
+- [A standby kept orders pending for as long as it stood by](bugs/a-standby-kept-orders-for-ever.md)
+- [A standby cancelled an order that its partner had with a new token](bugs/a-standby-went-by-an-old-token.md)
+- [A starting standby passed over its partner's ids](bugs/a-starting-standby-passed-over-its-partners-ids.md)
+- [A statement showed a payment that was never saved](bugs/a-statement-showed-a-hidden-round.md)
+- [A statement took an archive's later manifest on its word](bugs/a-statement-took-an-archives-manifest.md)
+- [An order from after the settlement said that it waited for its turn](bugs/a-stranded-order-said-that-it-waited.md)
+- [A stuck relay cost others their connections to the ledger](bugs/a-stuck-relay-cost-others-their-connections.md)
+- [A webhook that gets `all_assets` at the upgrade skips what it had passed](bugs/a-webhook-widened-at-the-upgrade-skips-assets.md)
+- [An open head's archive ends where the member says](bugs/an-archive-ends-where-a-member-says.md)
+- [An edited time verified in a statement from snapshot 0](bugs/an-edited-time-verified-from-snapshot-0.md)
+- [An honest member was named for a moment as a stall ended](bugs/an-honest-seal-aged-through-a-stall.md)
+- [`--own-member` waived more proofs than the promises allow](bugs/an-own-members-word-was-proof.md)
+- [`deliver` waited up to 10 s at a frozen node](bugs/deliver-waited-long-at-a-frozen-node.md)
+- [Five more ways to split a whole batch](bugs/five-more-ways-to-split-a-batch.md)
+- [Former keys could write into an archive](bugs/former-keys-wrote-into-an-archive.md)
+- [Four slips past a move's new rules](bugs/four-slips-past-a-moves-new-rules.md)
+- [A node that waited for its disk gave no status, and took no order](bugs/no-status-while-a-start-waits.md)
+- [Pages gave figures and advice that the node had no ground for](bugs/pages-gave-figures-with-no-snapshot.md)
+- [Probes went one at a time](bugs/probes-went-one-at-a-time.md)
+- [`send` never finished a change of key after a settlement](bugs/send-failed-after-a-settlement.md)
+- [The checker hung after a failure](bugs/the-checker-hung-after-a-failure.md)
+- [Tries may have fed a gateway's overload](bugs/tries-fed-a-gateways-overload.md)
+- [What longer sweeps of the wallets found](bugs/what-longer-sweeps-of-wallets-found.md)
 
 ### Deposits and withdrawals
 
@@ -629,6 +684,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A withdrawal of another chain read `final`](bugs/a-withdrawal-of-another-chain-read-final.md)
 - [An unpaid list kept later withdrawals from `final`](bugs/an-unpaid-list-kept-later-withdrawals-from-final.md)
 - [`claim --lists` succeeded with lists unpaid](bugs/claim-left-lists-unpaid.md)
+- [`deposit` followed a rival into another head](bugs/a-deposit-followed-a-rival-into-another-head.md)
+- [A false snapshot number made a withdrawal final](bugs/a-false-snapshot-made-a-withdrawal-final.md)
+- [A stranger swapped a deposit's id in a rollback](bugs/a-stranger-swapped-a-deposits-id.md)
+- [A limited token's withdrawal waited for another's list](bugs/a-withdrawal-waited-for-anothers-list.md)
+- [`claim --data` dropped a sound checkpoint](bugs/claim-dropped-a-sound-checkpoint.md)
 
 ### Commands, clients and statements
 
@@ -684,6 +744,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Commands went by a manifest that was only announced](bugs/commands-went-by-an-announced-manifest.md)
 - [One member could end a statement's period](bugs/one-member-ended-a-period.md)
 - [A move forgets a second owner's older balances](bugs/a-move-forgets-a-second-owners-older-balances.md)
+- [A sub-account's balance lacked what the settlement gave back](bugs/a-balance-lacked-returned-offers.md)
+- [Another member's data folder could forge a move's balances](bugs/a-data-folder-forged-a-moves-balances.md)
+- [Commands that had a ledger believed replaced head keys](bugs/commands-believed-replaced-head-keys.md)
 
 ### Status, limits and connections
 

@@ -8,10 +8,10 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ### Fixes that no tester has tried
 
-The pages, in a browser. A full disk. Stores' checkpoints in a move, the ledger's check of its journal, and shared rounds for late webhooks. Peers' and mates' extreme numbers, on real processes.
-Fetching from a leaver, a joiner's watchtower, a close through a mate that cannot lead, and the 202 of an order. The second fixes of the scouts, of a take-back's trace, of `whole` batches and of moves. Spare copies of a revocation.
+The second fixes of moves, of archives and replaced keys, of `exit` with a replaced key, and of claims from several folders. Thieves' early links, and a pair's hand-overs and tokens, were only read.
+Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
-`wallet move` is the weakest part. Each of its testers has found new losses, and its rules run in no simulator. What a journal knows of earlier heads is in four files of its own, which a new journal lacks. In the book, it would reach every journal.
+`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come a thief's links, as rival endings have no total order.
 
 ### Checks that ask too little
 
@@ -19,42 +19,38 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Check | What it can hide |
 |---|---|
-| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
-| The last 46,000 seeds of the wallets had four failures, read as the two open bugs about `stopped`. No sweep of 500,000 was made, or of new seeds in each other world. | More rare wrong answers. |
-| `failed-seeds.txt` no longer replays its failures. | Those bugs coming back. |
-| The simulator changes no group's members. | Amendments with groups, and traces there. |
-| The test of old connections takes the best of up to eight trials. | A guard that is only sometimes blind. |
-| The restored checks of pending links and of `rivals.rs` were not shown to fail. | Their own stalls. |
-| Two successors of `formers.rs` are weaker: a thief's memo needs `--disowned`, and the one for 0.6.0 checks only the feed. | A stranger's memos ending ids. |
-| `stored_files.rs` makes `open` and `stat` fail, and not `read`. It has no volumes, groups or staged programs. | Errors that become defaults. |
+| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. `may_take_books_for_strangers` and `is_misled_from_the_start` were each added after a seed had failed. It runs no signatures, manifests or caches. | Wrong endings. |
+| A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. Two of the last 110,000 failed. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
+| The simulator changes no group's members. It lets a leaderless node refuse a plain close after any fault in its group. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
+| The checker's `is_for_next_head` was added after a run had failed. | Orders that stay `pending` near a settlement. |
+| The timed test of old connections takes the best of up to eight trials. Those in which every trial counts use virtual time, or blocks that the test makes. | A guard that is only sometimes slow. |
+| A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
+| `stored_files.rs` has no volumes, groups or staged programs. | Errors that become defaults. |
 | `pay_through` allows `unknown` after 2.5 s in every test that uses it. | A group that stays leaderless for long. |
-| No test rescues or refunds with a key that is replaced in the head, and not yet revoked. `notes.rs` no longer has a book that adopted nothing. | Losses in those states. |
-| The hand-over of a `whole` batch is tested only at an `own` member. No test has an undated failure whose journal a move is not given. The test of `rekey --book` never resends with the first wallet running. | Ids paid twice, and split batches. |
-| [Three late fixes](../bugs/three-slips-in-late-fixes.md) have no test. | Those being undone. |
+| Work is not counted for a node's stream, or its routes that ask the ledger. | A caller that holds up others. |
 | No test covers freeing a full disk, or 0.8.0's programs on a ledger with revocations. | Those being undone. |
 
 ### Leads
 
 | Part | Lead |
 |---|---|
-| Load | One run of the main job had a p99 of 540 ms, and refused transfers. The stall of overloaded groups did not show in three runs, of ten that are wanted. |
-| Closes | A proposal to end cannot be taken back. An order whose fuel came as 100 tiny entries did not settle. Behind a relay that held connections open, a third node lost the ledger, perhaps to the scouts. |
-| Amendments | Two that are approved before either is announced can share a key. `--despite-pending` skips the second look for a joiner's `rekey`. |
-| Keys | With no coin from anyone, spam can delay a revocation. `wallet move` and the libraries revoke nothing. |
-| Wallets | A pair split one `whole` batch with mixed dates. A token with no `accounts` can send `rest`. Withdrawals with no known number still go by a header. |
-| Moves | A `former` that is listed late. A move from another member's data folder seems to trust its checkpoint. |
-| Commands | `trade` and `amend` at a cut-off node. `send` fails if it is run again after a settlement. `deposit` follows a rival without checking its head. With a limited token, `pay --id` fails and advises running again. |
-| History | 29 double spends of old inputs got `input_missing` under faults of the store. A node that was restored after a settlement gave 7 receipts that a tester's checker refused. |
-| Readers | Records that a follower copies become defaults if they do not decode. A watchtower takes a damaged newest slot for a torn one. |
-| The ledger | Repeated disputes and scouts have not met a mass close. A view still reads all of a head's open deposits once a block. |
+| Groups | A node that is wiped or restored during a change of keys takes the old key from mates until it learns of the turn. A next key that is taken out of the settings admits mates until a restart. An approval checks a joiner's address only at the node that was called. Followers of a group that has left say that it has no leader. |
+| Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine. |
+| Closes | A node that lacks its new keys takes an order that it cannot send. A guard keeps its last fee for `Settle`, even if a contest would gain more. |
+| Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
+| Wallets | After a settlement, one cursor may skip the other wallet's failed ids. One customer's withdrawals queue ahead of the firm's. Which batches are begun is not stored. A wallet once logged that an honest member had sent something false. W3 does not hold for orders from after a settlement, or in an outage of the ledger with no `own` member. |
+| Moves | Two copies with different webhook receivers count as one webhook. A head that `init --after` went into is noted only in the journals that it was given. A lost journal of an unfinished move can go unnoticed. |
+| Commands | `claim --url` believes "no page" for an asset. `statement --verify` shows that snapshots were signed, and not that they were saved. |
+| History | With a full disk, a double spend got `head_settled` in place of `input_spent`. A member with no `keep_days` whose history starts late seems never to store a checkpoint. |
+| Readers | Marks in a node's own log that do not decode end its start with a panic. Such a group trailer forgets the term. |
+| The ledger | A mass close of 100 heads went as in 0.8.0, but before probes were repeated. A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places
 
 | Weak place | Details |
 |---|---|
-| A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. It leaves none quickly if the whole group has one DNS name. | [a-slow-leader](a-slow-leader.md) |
-| A leader whose thin link delays only some peers does not hand over. | [a-slow-leader](a-slow-leader.md) |
-| Ledger snapshots, volume labels, wallets' tables, groups' trailers, S3 listings and `Found::Packed` have no fuzz target. | [Testing](../../docs/testing.md) |
+| A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. | [a-slow-leader](a-slow-leader.md) |
+| Ledger snapshots, volume labels, wallets' tables, groups' trailers and S3 listings have no fuzz target. | [Testing](../../docs/testing.md) |
 | If 0.7.0 had already dropped a `pending` child's maker, the child waits until it expires. | [watching-makers](../bugs/watching-makers.md) |
 
 ## Speed
