@@ -161,6 +161,7 @@ The entries before the book describe the wallet of earlier releases, and why it 
 - [Scouts in a mass close](decisions/scouts-in-a-mass-close.md)
 - [What a move may believe](decisions/what-a-move-may-believe.md)
 - [What can hold an exit](decisions/what-can-hold-an-exit.md)
+- [What the fixes of 0.9.0 cost](decisions/what-the-fixes-cost.md)
 
 ### Trading and changing a head
 

@@ -1,0 +1,17 @@
+# What the fixes of 0.9.0 cost
+
+We keep a fix even if it slows the product. [The manual](../../docs/performance.md#what-the-fixes-of-090-cost) has the method and the newest figures. These are of a build from before `463de85a`. Its two bad runs have not come back, and are not explained.
+
+| | 0.8.0 | That build |
+|---|---|---|
+| Main job, median in ms | 23, 35, 17 | 17, 18, 55 |
+| Main job, p99 in ms | 103, 204, 106 | 111, 56, 540 |
+| Main job, transfers refused | 0, 0, 0 | 0, 0, 1,817 |
+| Wallet at 5,000 orders/s, p99 in ms | 24, 51, 41 | 19, 27, 28 |
+| Wallet at 60,000 orders/s from one account, p99 in ms | 342, 257, 217 | 289, 294, 235 |
+| Wallet with 100,000 sub-accounts, orders saved a second | 46,000, 45,200, 44,100 | 34,500, 37,100, 40,400 |
+| Wallet's peak memory in MiB | 740, 732, 748 | 933, 952, 933 |
+| A group's leader is killed three times: the longest wait in ms | 34, 35, 31 | 33, 38, 31 |
+
+The last row is from `scripts/failover.py --members 3 --entries 20000 --rate 1000`. We do not know why the main job's third run of 0.9.0 was so slow.
+In its first run the wallet still had 47,700 orders left at the end, so that run failed, and 27 balances were not audited.
