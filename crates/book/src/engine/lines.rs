@@ -19,6 +19,8 @@ const MAX_PURSES: usize = 110_000;
 pub enum Line {
     /// For the head's clock.
     Early,
+    /// For the head's clock to reach its batch's latest date. Its own has come, so it can expire.
+    Batch,
     /// For its turn at its address.
     Purse,
     Verdicts,
@@ -69,7 +71,9 @@ impl Open {
             _ if self.task.verdict.is_some() => {
                 self.was_signed && !mutant("wallet-frees-what-it-has-signed")
             }
-            Line::Early | Line::SignedUnpaid => self.task.is_funded || self.was_signed,
+            Line::Early | Line::Batch | Line::SignedUnpaid => {
+                self.task.is_funded || self.was_signed
+            }
             _ => true,
         }
     }
@@ -77,13 +81,14 @@ impl Open {
     /// Whether it waits for a time, before which nothing is linked for it.
     pub fn is_resting(&self) -> bool {
         matches!(self.line, Line::Early | Line::Aside)
+            || (self.line == Line::Batch && mutant("wallet-holds-an-expiry-for-its-batch"))
     }
 }
 
 #[derive(Default)]
 pub struct Lines {
     arrivals: u64,
-    /// By [`Task::due_ms`] and arrival.
+    /// [`Line::Early`] and [`Line::Batch`], by the awaited time and arrival.
     pub early: BTreeMap<(u64, u64), IdHash>,
     /// Those of any line that a new height can expire, by `valid_until` and arrival.
     pub deadlines: BTreeMap<(u64, u64), IdHash>,
@@ -163,7 +168,8 @@ impl<R: Rows> Engine<R> {
 
     fn line_for(&self, task: &Task, is_offer_seen: bool) -> Line {
         match task.due_ms() > Some(self.clock.time_ms()) && !mutant("wallet-signs-early") {
-            true => Line::Early,
+            true if task.created_at_ms > Some(self.clock.time_ms()) => Line::Early,
+            true => Line::Batch,
             false if task.verdict.is_some() || task.order.is_none() => Line::Verdicts,
             false if self.callers.holds(task.key) && !mutant("wallet-pays-a-held-order") => {
                 Line::Aside
@@ -222,7 +228,10 @@ impl<R: Rows> Engine<R> {
             set(&mut self.lines.deadlines, (last, *arrival), key);
         }
         match line {
-            Line::Early => set(&mut self.lines.early, (task.due_ms().unwrap_or(0), *arrival), key),
+            Line::Early => {
+                set(&mut self.lines.early, (task.created_at_ms.unwrap_or(0), *arrival), key)
+            }
+            Line::Batch => set(&mut self.lines.early, (task.due_ms().unwrap_or(0), *arrival), key),
             Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
             Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
             Line::List(_) => {

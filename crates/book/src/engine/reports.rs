@@ -57,7 +57,7 @@ impl<R: Rows> Engine<R> {
             _ if self.needs_ledger() => Delay::Ledger,
             (Standing::CatchingUp, _) if self.reader.is_far_behind => Delay::LongRead,
             (Standing::CatchingUp, _) => Delay::CatchingUp,
-            (_, Line::Early) => Delay::Clock,
+            (_, Line::Early | Line::Batch) => Delay::Clock,
             (_, Line::List(_)) if self.withdrawal_room() > 0 => Delay::List,
             (_, Line::Offers | Line::Asked(_)) => Delay::Offer,
             _ if let Some(bar) = bar => Delay::Barred(bar),

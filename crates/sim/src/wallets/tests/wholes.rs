@@ -357,3 +357,30 @@ fn a_batch_that_waits_for_one_accounts_key_holds_up_no_other_order() {
     };
     assert_needs("wallet-proves-with-no-key", Promise::W3, story, is_saved);
 }
+
+#[test]
+fn an_order_expires_while_its_batch_waits_for_a_later_date() {
+    let story = |seed: u64| {
+        // The ledger passes its last height after its own date, or before.
+        let own_wait_ms = seed % 2 * 5000;
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        for (id, wait_ms) in WAGES.into_iter().zip([own_wait_ms, 50_000]) {
+            world.invoice(id, 500);
+            world.invoices.all.get_mut(id).unwrap().created_at_ms = Some(world.wall_ms() + wait_ms);
+        }
+        world.invoices.all.get_mut(WAGES[0]).unwrap().valid_until = Some(world.head.height + 5);
+        world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+        world.wait(1)?;
+        assert!(is_pending(&world.look(0, WAGES[0])?));
+        world.head.height += 10;
+        world.run_round(&[])?;
+        world.wait(20)?;
+        let reply = world.look(0, WAGES[0])?;
+        require!(W3, has_ended(Unpaid::Expired)(&reply), "it has not expired");
+        assert!(is_pending(&world.look(0, WAGES[1])?));
+        world.wait(40)?;
+        world.look(0, WAGES[1])
+    };
+    assert_needs("wallet-holds-an-expiry-for-its-batch", Promise::W3, story, is_saved);
+}
