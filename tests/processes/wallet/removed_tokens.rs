@@ -1,9 +1,14 @@
 //! The pending orders of a token that is taken out of the wallet's file.
 
+use std::time::Duration;
+
+use anyhow::ensure;
+use headwater_devnet::wait_for;
 use headwater_format::hash_of;
 use headwater_http::Token;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
@@ -146,4 +151,49 @@ async fn an_order_that_poses_as_a_customers_ends_with_the_token_that_sent_it() {
     wallet.restart_with(&firm.config).await;
     liar.tell(Lie::None);
     assert_eq!(ending(&wallet, "loot").await, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a standby trusts a token that its partner has dropped")]
+async fn a_standby_pays_no_order_of_a_token_that_has_left_its_partners_file() {
+    let mut pair = Pair::start().await;
+    let desk = Token::create(&pair.firm.folder.path().join("desk")).unwrap();
+    let mut with_desk = pair.config.clone();
+    with_desk.as_object_mut().unwrap().remove("partner");
+    let grant = json!({ "file": "../desk", "scope": "pay" });
+    with_desk["api"]["tokens"].as_array_mut().unwrap().push(grant);
+    pair.payer.reload_with(&with_desk);
+    until_token_works(&pair.payer, desk.secret(), true).await;
+    submit_with(&mut pair.payer, desk.secret(), "resent").await;
+    pair.config["api"] = pair.firm.config["api"].clone();
+    pair.standby.restart_with(&pair.config).await;
+    // So the standby has asked its partner about both orders.
+    assert_eq!(ending(&pair.standby, "left").await, "cancelled");
+
+    // The partner dies before its cancellation is saved, but leaves the standby time to ask again.
+    pair.liar.tell(Lie::DropsTransfers);
+    pair.payer.reload_with(&pair.firm.config);
+    until_token_works(&pair.payer, desk.secret(), false).await;
+    sleep(Duration::from_secs(2)).await;
+    pair.payer.process.kill();
+    // What the dead wallet had sent is dropped too.
+    sleep(Duration::from_secs(1)).await;
+    pair.liar.tell(Lie::None);
+    let status = ending(&pair.standby, "resent").await;
+    assert!(
+        status != "saved",
+        "known issue: a standby trusts a token that its partner has dropped"
+    );
+    assert_eq!(status, "cancelled");
+}
+
+async fn until_token_works(wallet: &Service, token: &str, works: bool) {
+    let url = format!("{}/v1/payments/resent", wallet.url.lock().unwrap());
+    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+    let probe = || async {
+        let status = http.get(&url).bearer_auth(token).send().await?.status();
+        ensure!((status != 401) == works, "the wallet says {status}");
+        Ok(())
+    };
+    wait_for(None, probe).await.unwrap()
 }
