@@ -91,20 +91,6 @@ fn an_adoption_counts_although_it_was_read_out_of_order() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stopped id is paid")]
-fn a_stopped_id_is_not_paid_once_its_ending_is_gone() {
-    let verdict = simulate_wallets(51_946_409).verdict;
-    assert!(verdict.is_ok(), "known issue: a stopped id is paid: {verdict:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a cancelled id reads failed")]
-fn a_cancelled_id_does_not_read_failed_later() {
-    let verdict = simulate_wallets(51_955_429).verdict;
-    assert!(verdict.is_ok(), "known issue: a cancelled id reads failed: {verdict:?}");
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(simulate_wallets(seed).fingerprint, simulate_wallets(seed).fingerprint);

@@ -88,7 +88,7 @@ impl<R: Rows> Engine<R> {
             let is_own = source.scope().is_some_and(|it| self.owns(self.present(it.account)))
                 && matches!(source, Source::Memos(_))
                 && progress.through > 0
-                && !mutant("wallet-disowns-its-own-gaps");
+                && !mutant("wallet-disowns-endings-that-are-gone");
             progress.is_listed || Some(source) == self.book() || is_own
         };
         self.sources.is_reached(source, is_root, |link| !self.is_disowned(link))
@@ -96,11 +96,12 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn weigh_doubt(&mut self, source: Source) {
         let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
-        // A thief's note may be true, and the only one that names a former address which has paid ids.
-        let Progress { heir, through, .. } = &self.sources[source];
-        let may_be_former =
-            heir.is_some() && *through > 0 && !mutant("wallet-disowns-a-formers-gap");
-        if !(may_be_former || self.counts(source)) || mutant("wallet-ignores-gone-history") {
+        let Progress { through, whole, adopted_by, .. } = &self.sources[source];
+        // Another wallet may have read this history before it went, and told callers of its endings.
+        let may_have_been_told = !adopted_by.is_empty()
+            && (*through > 0 || whole.is_some())
+            && !mutant("wallet-disowns-endings-that-are-gone");
+        if !(may_have_been_told || self.counts(source)) || mutant("wallet-ignores-gone-history") {
             return;
         }
         let first_kept = self.sources[source].memos.gone_through + 1;

@@ -1,17 +1,28 @@
 //! Where in this head's snapshots the wallet lacks history, and how far it is known to lack none.
 
+use headwater_mutants::mutant;
+
 use super::Engine;
 use crate::memory::Gap;
 use crate::*;
 
 impl<R: Rows> Engine<R> {
-    /// Call it once all is read. A gap that comes later hides nothing from before these links.
+    /// Call it once all is read. A gap that comes later hides nothing from before these links,
+    /// unless the book's first adoptions are still to come: what those take in is older than any link.
     pub(super) fn note_whole(&mut self) {
-        if let Some(book) =
-            self.book().filter(|_| self.knows_all() && self.gone_until_ms().is_none())
-        {
-            self.memory.whole_through = vec![self.sources[book].spot];
+        let Some(book) = self.book() else { return };
+        let last = self.sources[book].spot;
+        let is_unfinished = self.completion_after(book, last).is_some()
+            && !mutant("wallet-takes-an-unfinished-book-for-whole");
+        self.preparation.is_book_unfinished = is_unfinished;
+        if self.knows_all() && self.gone_until_ms().is_none() {
+            self.memory.whole_through = vec![if is_unfinished { last.start() } else { last }];
         }
+    }
+
+    /// Whether the book's first adoptions may yet bring an ending, or a gap, from before this link.
+    pub(super) fn awaits_adoptions(&self, source: Source, link: &Record) -> bool {
+        self.preparation.is_book_unfinished && self.completion_after(source, link.spot).is_some()
     }
 
     pub(super) fn was_read_whole(&self, record: &Record) -> bool {

@@ -43,6 +43,8 @@ pub struct Preparation {
     pub lacks_records: bool,
     /// Pending ids may have ended elsewhere than in the book's own links, or be in doubt.
     pub has_news: bool,
+    /// The book's first adoptions were incomplete when it last had news.
+    pub is_book_unfinished: bool,
 }
 
 impl<R: Rows> Engine<R> {

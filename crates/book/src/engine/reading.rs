@@ -325,7 +325,9 @@ impl<R: Rows> Engine<R> {
             Origin::Memo { rank, .. } => {
                 (rank >= LATE_RANK || self.may_lack_sweep(source)).then_some(u64::MAX)
             }
-            _ if self.knows_all() => self.gone_until_ms(),
+            _ if self.knows_all() && !self.awaits_adoptions(source, &record) => {
+                self.gone_until_ms()
+            }
             _ => Some(u64::MAX),
         };
         self.look_for_second_payment(key, &record)?;

@@ -66,6 +66,7 @@ impl<R: Rows> Engine<R> {
             (true, false) => false,
             (false, true) => true,
             _ if self.is_surely_before(rival, record) => true,
+            _ if self.came_before_doubtful_memo(rival, record) => true,
             _ => {
                 self.came_before_link(rival, record)
                     && (!hides_payment || self.shared_ids(rival, record))
@@ -79,6 +80,18 @@ impl<R: Rows> Engine<R> {
             && ending.head.is_some()
             && (ending.ending == other.ending || self.is_inherited(ending));
         is_of_last_head || self.sources.is_before(ending.spot, other.spot)
+    }
+
+    /// An unpaid memo may follow a sweep that is gone, and its thief can have it adopted first. So an
+    /// older memo of the firm's goes before it, whatever their turns.
+    fn came_before_doubtful_memo(&self, rival: &Record, memo: &Record) -> bool {
+        !memo.is_paid()
+            && memo.is_timely_memo()
+            && rival.is_timely_memo()
+            && rival.is_older_than(memo)
+            && self.source_of(memo).is_some_and(|it| self.may_lack_sweep(it))
+            && self.source_of(rival).is_some_and(|it| self.is_firms(it))
+            && !mutant("wallet-orders-doubtful-memos-by-adoption")
     }
 
     fn is_thiefs(&self, record: &Record) -> bool {
@@ -174,7 +187,7 @@ impl<R: Rows> Engine<R> {
     /// The snapshot in which the book's adoptions were complete, if that was after this link. Its own
     /// memos, or a book that has them, go last, and
     /// no wallet pays or cancels before that, so such a link counts only from then.
-    fn completion_after(&self, source: Source, link: Spot) -> Option<u64> {
+    pub(super) fn completion_after(&self, source: Source, link: Spot) -> Option<u64> {
         let Source::Book(book) = source else { return None };
         let Progress { whole, gone_until_ms, .. } = &self.sources[source];
         // A book with a gap may have adopted them there.

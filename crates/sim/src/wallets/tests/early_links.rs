@@ -220,22 +220,72 @@ fn a_standby_does_not_tell_a_thiefs_link_while_an_older_wallet_can_still_pay_the
 }
 
 #[test]
-#[should_panic(expected = "known issue: an early link outlasts a joined book's gap")]
 fn a_thiefs_early_link_is_in_doubt_once_a_book_with_a_gap_is_joined() {
-    let mut world = World::scripted(0, true).unwrap();
-    world.start(1, Role::Command, vec![account(SIDE)]);
-    world.wait(1).unwrap();
-    world.invoice("rent", 5);
-    assert!(is_saved(&world.pay(1, "rent", SIDE).unwrap()));
-    world.start(0, Role::Standby, vec![account(MAIN)]);
-    world.wait(1).unwrap();
-    let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
-    world.link_as_thief(world.address(MAIN), failure).unwrap();
-    world.wait(2).unwrap();
-    world.lose_history();
-    world.rekey(SIDE, Some(world.address(MAIN))).unwrap();
-    world.serve(0).unwrap();
-    let resend = world.order_for(0, "rent", SIDE);
-    let has_failed = has_ended(Unpaid::TooLittle)(&world.engine(0).request(resend).unwrap());
-    assert!(!has_failed, "known issue: an early link outlasts a joined book's gap");
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.wait(1)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(1, "rent", SIDE)?));
+        world.start(0, Role::Standby, vec![account(MAIN)]);
+        world.wait(1)?;
+        let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
+        world.link_as_thief(world.address(MAIN), failure)?;
+        world.wait(2)?;
+        world.lose_history();
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.serve(0)?;
+        world.send(0, "rent", SIDE)
+    };
+    let rule = "wallet-takes-an-unfinished-book-for-whole";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
+}
+
+#[test]
+fn a_cancellation_stands_against_a_later_memo_that_its_thief_has_adopted_first() {
+    let story = |seed| {
+        let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
+        let former = world.move_account(&mut Past::default(), SIDE)?;
+        world.lose_history();
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        let book = world.address(MAIN);
+        world.spend_all(book, &Default::default(), Vec::new(), Some(Memo::Cancelled(rent)))?;
+        world.invoices.all.get_mut("rent").unwrap().cancel_in(&world.head);
+        world.fund_now(former, 10)?;
+        world.spend_all(former, &Default::default(), Vec::new(), Some(Memo::TooLittle(rent)))?;
+        world.upgrade()?;
+        let (of, vouches) = (world.scope(former), Vouches::ALL);
+        world.link_as_thief(book, Note::Memos { of, heir: None, digest: None, vouches })?;
+        // What the book adopts after an ending no longer has the first turn.
+        world.link_as_thief(book, Note::Paid(IdHash::of("loot")))?;
+        world.serve(0)?;
+        world.pay(0, "rent", MAIN)
+    };
+    let rule = "wallet-orders-doubtful-memos-by-adoption";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+}
+
+#[test]
+fn an_id_that_ended_in_a_thiefs_book_is_not_paid_once_that_is_gone_and_disowned() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        world.link_as_stranger("thief", Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped))?;
+        let planted = world.head.saved();
+        world.wait(1)?;
+        world.serve(0)?;
+        world.adopt_as_thief(MAIN, "thief")?;
+        let adoption = world.head.record(world.address(MAIN)).last;
+        world.wait(2)?;
+        assert!(has_ended(Unpaid::Stopped)(&world.pay(0, "rent", MAIN)?));
+        world.wallets[0].engine = None;
+        world.head.gone_through = planted;
+        world.disowned.push(adoption);
+        world.serve(1)?;
+        world.invoice("wages", 5);
+        assert!(is_saved(&world.pay(1, "wages", MAIN)?));
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-disowns-endings-that-are-gone", Promise::W2, story, is_too_old);
 }

@@ -132,7 +132,7 @@ fn disowning_a_link_leaves_the_gap_in_the_accounts_own_memos() {
         world.serve(0)?;
         world.pay(0, "power", MAIN)
     };
-    assert_needs("wallet-disowns-its-own-gaps", Promise::W1, story, is_too_old);
+    assert_needs("wallet-disowns-endings-that-are-gone", Promise::W1, story, is_too_old);
 }
 
 #[test]
@@ -205,5 +205,5 @@ fn disowning_a_link_that_adopts_a_former_address_leaves_its_gap() {
         world.serve(0)?;
         world.pay(0, "power", MAIN)
     };
-    assert_needs("wallet-disowns-a-formers-gap", Promise::W1, story, is_too_old);
+    assert_needs("wallet-disowns-endings-that-are-gone", Promise::W1, story, is_too_old);
 }

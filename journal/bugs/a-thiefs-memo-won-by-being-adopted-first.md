@@ -1,0 +1,14 @@
+# A thief's memo won by being adopted first
+
+**Found by** the wallets' simulator, seed 51955429. A `cancelled` id read `failed` at a wallet that had to read all again.
+
+**Cause.** An older wallet had cancelled the id with a memo. A thief later wrote a memo that failed it, at a former address. The sweep away from there was gone, so both memos looked timely.
+Unpaid memos went by the order of their adoptions, and the thief had adopted that address before the wallet's first start.
+
+**Fix.** An unpaid memo at an address whose sweep may be gone gives way to an older, timely memo at one of the firm's addresses.
+
+**Not chosen.** Ordering all memos by snapshot would let a thief overturn an ending with an old memo at an address of its own.
+
+**Cost.** None. An ending that is confirmed stays.
+
+**Test.** `a_cancellation_stands_against_a_later_memo_that_its_thief_has_adopted_first`, which fails without the rule.
