@@ -7,3 +7,5 @@
 **Still open.** No fix was tried. The standby cannot just stop judging tokens, as it alone knows one that only its own file lists. Its cancellation must say that it comes from a token's removal, and the partner must ignore it if another token has sent the order since. The standby must then not keep the verdict for a later take-over either.
 
 **Test.** `a_standby_cancels_no_order_that_its_partner_has_had_again_with_a_new_token`, which is expected to fail.
+
+**Later.** [It is fixed](a-standby-went-by-an-old-token.md).

@@ -11,3 +11,5 @@
 **Cost.** The money arrives, and its status lags.
 
 **Tests.** `a_withdrawal_behind_an_unpaid_list_is_final_with_its_block` is expected to fail.
+
+**Later.** It is fixed, and that test passes.

@@ -16,4 +16,6 @@
 
 **Found in the fix,** by a model tester on real processes: credited money that passed through a second former address was `received` again, as each address had its own tally. They now share one (`money_that_passes_through_a_second_former_address_is_credited_once`).
 
-**Open:** a reader is unknown if it only ever read under 0.8.0, or at a journal that is not given. Asking for `--credited` of every such journal would end that, but would also refuse every move and half-done move from 0.8.0, so it was not done. Expected to fail: `no_payment_is_left_behind_unread_by_a_reader_of_release_0_8`.
+**Left at first:** a reader is unknown if it only ever read under 0.8.0, or at a journal that is not given. Asking for `--credited` of every such journal would end that, but would also refuse every move and half-done move from 0.8.0, so it was not done. Expected to fail: `no_payment_is_left_behind_unread_by_a_reader_of_release_0_8`.
+
+**Later.** That test passes, and [the book notes readers](a-move-did-not-know-a-reader.md). [One case](a-move-misses-a-late-reader.md) is open.

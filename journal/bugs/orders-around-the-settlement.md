@@ -13,3 +13,5 @@
 **Cost:** None.
 
 **Tests:** `an_order_from_after_the_settlement_stays_listed_and_is_paid_in_the_next_head`. Expected to fail: `an_order_that_failed_with_no_date_is_not_paid_with_its_true_one`.
+
+**Later.** It is fixed, and that test passes.

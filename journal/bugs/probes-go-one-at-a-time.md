@@ -9,3 +9,5 @@ Found by a model tester, on real processes, together with [a scout's second requ
 **Not yet tried.** Let an unanswered probe run on, and repeat it at random times, as disputes are repeated.
 
 **Test.** `probes::a_probe_that_hangs_does_not_hold_up_the_next` in `ledger-net`, which is expected to fail. It shows the cause, and not the stall, which would take a clock.
+
+**Later.** It is fixed, and that test passes.
