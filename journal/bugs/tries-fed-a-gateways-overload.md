@@ -17,3 +17,5 @@ Blocks of 2 s or more keep their eight scouts, as fewer would let [a round robin
 **Cost.** With shorter blocks, a guard that has been blind for five of them takes longer to find the one sound gateway of many.
 
 **Test.** `a_slow_gateway_gets_no_repeats_and_a_silent_one_soon_only_one_a_block`, written with the fix. The scouts' later pace has none.
+
+**Half undone.** A model that read the change saw that its cost breaks the bound of three blocks, on which exits rest. That is worse than an overload that we could not reproduce, so scouts have their old pace again, and only probes slow down. The table's last column no longer holds.

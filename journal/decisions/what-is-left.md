@@ -19,11 +19,12 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Check | What it can hide |
 |---|---|
-| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. `may_take_books_for_strangers` and `is_misled_from_the_start` were each added after a seed had failed. It runs no signatures, manifests or caches. | Wrong endings. |
+| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. `may_take_books_for_strangers` and `is_misled_from_the_start` were each added after a seed had failed, and a second reader found both too wide. It runs no signatures, manifests or caches. | Wrong endings. |
 | A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. Two of the last 110,000 failed. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
 | The simulator changes no group's members. It lets a leaderless node refuse a plain close after any fault in its group. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
-| The checker's `is_for_next_head` was added after a run had failed. | Orders that stay `pending` near a settlement. |
+| The checker's `is_for_next_head` was added after a run had failed, and also excuses orders from up to 21 s before the settlement. | Orders that stay `pending` near a settlement. |
 | The timed test of old connections takes the best of up to eight trials. Those in which every trial counts use virtual time, or blocks that the test makes. | A guard that is only sometimes slow. |
+| A test in `unfinished_moves.rs` now changes the key before its wallet starts. | A move that races a starting wallet. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
 | `stored_files.rs` has no volumes, groups or staged programs. | Errors that become defaults. |
 | `pay_through` allows `unknown` after 2.5 s in every test that uses it. | A group that stays leaderless for long. |
@@ -35,7 +36,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Part | Lead |
 |---|---|
 | Groups | A node that is wiped or restored during a change of keys takes the old key from mates until it learns of the turn. A next key that is taken out of the settings admits mates until a restart. An approval checks a joiner's address only at the node that was called. Followers of a group that has left say that it has no leader. |
-| Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine. |
+| Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
 | Closes | A node that lacks its new keys takes an order that it cannot send. A guard keeps its last fee for `Settle`, even if a contest would gain more. |
 | Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
 | Wallets | After a settlement, one cursor may skip the other wallet's failed ids. One customer's withdrawals queue ahead of the firm's. Which batches are begun is not stored. A wallet once logged that an honest member had sent something false. W3 does not hold for orders from after a settlement, or in an outage of the ledger with no `own` member. |

@@ -35,10 +35,6 @@ const FIRST_GAP: Duration = Duration::from_secs(1);
 pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(60);
 const SCOUTS_PER_BLOCK: u32 = 8;
 const MOST_SCOUTS: usize = 2 * SCOUTS_PER_BLOCK as usize;
-/// After so many in vain, the gateway may be overloaded by them. Short blocks then set the pace no
-/// longer, but for one scout each.
-const QUICK_SCOUTS: u64 = 5 * SCOUTS_PER_BLOCK as u64;
-const LATER_PACE: Duration = Duration::from_millis(250);
 const MOST_VIEWS: usize = 2;
 
 type Looks<L> = Tries<(Arc<L>, Result<Look, LedgerError>)>;
@@ -91,8 +87,6 @@ pub(crate) struct Scouts<L> {
     carriers: Vec<Weak<L>>,
     next_at: Instant,
     gap: Duration,
-    /// Since the last young tip.
-    sent: u64,
     /// That of the last view on the poll's connection.
     to_beat: Option<(u64, bool)>,
 }
@@ -117,7 +111,6 @@ impl<L: Line> Scouts<L> {
             carriers: Vec::new(),
             next_at: Instant::now() + FIRST_GAP,
             gap: FIRST_GAP,
-            sent: 0,
             to_beat: None,
         }
     }
@@ -126,7 +119,6 @@ impl<L: Line> Scouts<L> {
     pub fn note(&mut self, look: &Look) {
         (self.gap, self.to_beat, self.repeat_at) = (look.gap(), Some(look.rank()), None);
         if Instant::now() < look.young_until() {
-            self.sent = 0;
             (self.next_at, self.repeats) = (look.young_until(), Tries::new(MOST_SCOUTS));
             (self.tips, self.views) = (Tries::new(MOST_SCOUTS), Tries::new(MOST_VIEWS));
         }
@@ -135,13 +127,10 @@ impl<L: Line> Scouts<L> {
     /// Completes once a new connection has done better, and is now the poll's. Cancel-safe.
     pub async fn better(&mut self) -> Look {
         loop {
-            let least =
-                if self.sent < QUICK_SCOUTS { Duration::ZERO } else { LATER_PACE.min(self.gap) };
-            let (pace, repeat_at) = (least.max(self.gap / SCOUTS_PER_BLOCK), self.repeat_at);
+            let (pace, repeat_at) = (self.gap / SCOUTS_PER_BLOCK, self.repeat_at);
             let (line, view) = tokio::select! {
                 () = sleep_until(self.next_at) => {
                     self.next_at = after_about(pace, &mut self.chance);
-                    self.sent += 1;
                     self.tips.begin(self.look(self.line.on_new_connection().into(), tip_query()));
                     continue;
                 }
