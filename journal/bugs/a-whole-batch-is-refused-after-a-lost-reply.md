@@ -7,7 +7,7 @@
 **Cause.** The libraries asked on past a 409 only after they had had reports. A lost reply, a proxy's error and `stopping` did not count. The wallet could also answer `not_ready` and still take the batch.
 
 **Fix.** Each call keeps the wallets that may hold its batch, and a 409 stands only if there is none. A try is over if it made no connection, or got `not_ready`, `busy` or a 4xx.
-With several URLs, a wallet's own 409 also ends its earlier tries. A single URL may be a balancer, so there it does not. The wallet now waits for its engine's decision before it says `not_ready`.
+At first, with several URLs, a wallet's own 409 also ended its earlier tries. [That was wrong](a-refusal-overtook-a-whole-batchs-first-try.md). The wallet now waits for its engine's decision before it says `not_ready`.
 
 **Options and wrong guesses.**
 

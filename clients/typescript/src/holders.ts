@@ -1,4 +1,4 @@
-/** Which wallets may hold a whole batch. A refusal speaks only for the wallet that gives it. */
+/** Whether a wallet may hold a whole batch. A refusal speaks only for the try that gets it. */
 
 import { ApiError, type HeadwaterError, NotConnected, Unreachable } from "./errors.js";
 
@@ -12,27 +12,17 @@ export function isUncovered(error: unknown): boolean {
 
 /** Of the tries of one call. */
 export class Holders {
-  readonly #urls = new Set<string | undefined>();
-  readonly #areSeveral: boolean;
+  #isInDoubt = false;
 
-  constructor(areSeveral: boolean) {
-    this.#areSeveral = areSeveral;
-  }
-
-  /** `request` gets the list for its misses. Its refusal stands only if no holder is left. */
+  /** `request` gets the list for its misses. Its refusal stands only if no try is in doubt. */
   async noting<T>(request: (misses: HeadwaterError[]) => Promise<T>): Promise<T> {
     const misses: HeadwaterError[] = [];
     try {
       return await request(misses);
     } catch (cause) {
-      for (const miss of misses) {
-        if (mayBeTaken(miss)) this.#urls.add(miss.url);
-        // A single URL may lead to either wallet of a pair.
-        else if (isUncovered(miss) && this.#areSeveral) this.#urls.delete(miss.url);
-      }
-      throw isUncovered(cause) && this.#urls.size > 0
-        ? new Unreachable(IN_DOUBT, { cause })
-        : cause;
+      // A try with no reply may still be on its way, so no later refusal ends the doubt.
+      this.#isInDoubt ||= misses.some(mayBeTaken);
+      throw isUncovered(cause) && this.#isInDoubt ? new Unreachable(IN_DOUBT, { cause }) : cause;
     }
   }
 }

@@ -251,7 +251,7 @@ export class WalletService {
   ): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
     const within = new OneHead(this.#nodes, this.#head);
-    const holders = new Holders(this.#nodes.areSeveral);
+    const holders = new Holders();
     const sendOpen = async (deadline: number) => {
       ensure(
         new Set(orders.map(({ id }) => id)).size === orders.length,

@@ -1,4 +1,4 @@
-//! Which wallets may hold a whole batch. A refusal speaks only for the wallet that gives it.
+//! Which wallets may hold a whole batch. A refusal speaks only for the try that gets it.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -26,12 +26,9 @@ impl Holders {
         }
     }
 
-    /// Unless there `are_several`, the server may be a balancer before both wallets of a pair.
-    pub fn note_refusal(&self, server: &str, code: ErrorCode, are_several: bool) {
-        if code == ErrorCode::InsufficientFunds && are_several {
-            self.servers().retain(|it| it != server);
-        } else if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy)
-        {
+    /// It ends no earlier try, as one with no reply may still be on its way to the same wallet.
+    pub fn note_refusal(&self, server: &str, code: ErrorCode) {
+        if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy) {
             self.note_over(server);
         }
     }

@@ -260,7 +260,7 @@ impl Nodes {
         }
         let response = node.if_successful(response).await;
         if let Some(code) = response.as_ref().err().and_then(Error::code) {
-            holders.note_refusal(&server, code, self.are_several());
+            holders.note_refusal(&server, code);
         }
         response
     }

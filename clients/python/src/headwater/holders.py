@@ -1,4 +1,4 @@
-"""Which wallets may hold a whole batch. A refusal speaks only for the wallet that gives it."""
+"""Whether a wallet may hold a whole batch. A refusal speaks only for the try that gets it."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -20,24 +20,19 @@ def is_uncovered(error: HeadwaterError) -> bool:
 class Holders:
     """Of the tries of one call."""
 
-    def __init__(self, are_several: bool) -> None:
-        self._are_several = are_several
-        self._urls: set[str | None] = set()
+    def __init__(self) -> None:
+        self._is_in_doubt = False
 
     @contextmanager
     def noting(self) -> Iterator[list[HeadwaterError]]:
-        """Gives the list for a request's misses. Its refusal stands only if no holder is left."""
+        """Gives the list for a request's misses. Its refusal stands only if no try is in doubt."""
         misses: list[HeadwaterError] = []
         try:
             yield misses
         except HeadwaterError as error:
-            for miss in misses:
-                if _may_be_taken(miss):
-                    self._urls.add(miss.url)
-                # A single URL may lead to either wallet of a pair.
-                elif is_uncovered(miss) and self._are_several:
-                    self._urls.discard(miss.url)
-            if is_uncovered(error) and self._urls:
+            # A try with no reply may still be on its way, so no later refusal ends the doubt.
+            self._is_in_doubt |= any(map(_may_be_taken, misses))
+            if is_uncovered(error) and self._is_in_doubt:
                 raise Unreachable(_IN_DOUBT) from error
             raise
 

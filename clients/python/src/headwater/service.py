@@ -274,7 +274,7 @@ class WalletService(Connected):
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
         within = OneHead(self._nodes, self._head)
-        holders = Holders(self._nodes.are_several)
+        holders = Holders()
 
         def send(batch: _Batch, deadline: float) -> _BatchReport:
             with holders.noting() as misses:
