@@ -112,14 +112,14 @@ impl Purse {
         let fee =
             self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));
         let mut body = self.body(Operation::Deposit(deposit), fee, valid_until, view).await?;
-        let tag = id.map(|id| Self::tag(head, self.address, id));
-        if let Some((change, tag)) = body.outputs.last_mut().zip(tag.as_ref()) {
+        // With no tag of its own, a stranger's copy of it could bear that of any id.
+        let tag = id.map_or_else(SecretKey::generate, |id| Self::tag(head, self.address, id));
+        if let Some(change) = body.outputs.last_mut() {
             change.name_tag(tag.public());
         }
         let mut transfer = body.sign([]);
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
-        let tag = tag.or_else(|| may_share_id(&transfer).then(SecretKey::generate));
-        transfer.witnesses.extend(tag.map(|tag| Witness::new(&tag, transfer.id())));
+        transfer.witnesses.push(Witness::new(&tag, transfer.id()));
         Ok(transfer)
     }
 
