@@ -2,6 +2,7 @@
 
 mod amending;
 mod api;
+mod archive_outages;
 mod assets;
 mod balancer;
 mod bench;
