@@ -113,15 +113,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn source(args: &Args) -> Result<Source> {
     if let Some(folder) = &args.archive {
-        let (archive, given) =
+        let (mut archive, given) =
             (Archive::open(folder)?, args.manifest.as_deref().map(read_manifest).transpose()?);
         let its = archive.manifest();
         ensure!(
             given.as_ref().is_none_or(|it| it.includes(its) || its.includes(it)),
             "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
         );
-        given.iter().try_for_each(|it| archive.require_led_to_by(it))?;
-        archive.require_ends_with_keys_of(given.as_ref().unwrap_or(its))?;
+        given.iter().try_for_each(|it| archive.prove_manifest(it))?;
+        archive.require_ends_with_keys_of(given.as_ref().unwrap_or(archive.manifest()))?;
         return Ok(Source::Archive(archive, args.ledger.client_if_given()?));
     }
     let client = args.node.client()?;

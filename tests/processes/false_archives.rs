@@ -1,6 +1,6 @@
 //! Archives from a member that serves what replaced keys signed, or hides the newest rounds.
 
-use headwater_files::write_manifest;
+use headwater_files::{SETTLEMENT_FILE, Settlement, pretty_json, write_manifest};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{MemberCard, SecretKey};
 use headwater_reconcile::Archive;
@@ -90,4 +90,37 @@ async fn an_archive_that_a_member_cut_short_says_where_it_ends_and_covers_no_mor
     run(&at, &save(&url, "books"));
     assert_eq!(run(&at, &statement)["closing"]["balance"], (DEPOSIT + 505).to_string());
     assert_eq!(saved["last_time_ms"], header.time_ms);
+}
+
+/// Saves `books`, and passes an early certificate off as its settlement. Returns the command for
+/// a statement from it.
+async fn with_a_false_settlement(net: &Net) -> String {
+    let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let early = net.send(1, 0, 5).await;
+    let certificate = net.client(member(0)).unwrap().snapshot(early).await.unwrap();
+    net.send(1, 0, 500).await;
+    run(&at, &save(&url, "books"));
+    let text = pretty_json(&Settlement { certificate });
+    std::fs::write(at.join("books").join(SETTLEMENT_FILE), text).unwrap();
+    format!("statement {} --archive books", net.address(member(0)))
+}
+
+#[tokio::test]
+async fn an_archives_settlement_must_be_the_ledgers() {
+    let net = Net::funded(spec(2)).await;
+    let statement = with_a_false_settlement(&net).await;
+    let asking = format!("{statement} --ledger {}", net.plan().ledger_url());
+    assert_fails(&net.folder(member(0)), &asking, "the main ledger does not");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an archive's word for the settlement")]
+async fn an_archives_false_settlement_books_no_payout_with_no_ledger() {
+    let net = Net::funded(spec(2)).await;
+    let statement = with_a_false_settlement(&net).await;
+    let made = try_run(&net.folder(member(0)), &statement);
+    assert!(
+        made.ok().is_none_or(|it| it["paid_out"].is_null()),
+        "known issue: an archive's word for the settlement"
+    );
 }

@@ -2,7 +2,7 @@
 
 use headwater_client::api::Condition;
 use headwater_files::ExitKit;
-use headwater_reconcile::Archive;
+use headwater_reconcile::{Archive, Archiver};
 use headwater_wallet::Time;
 use serde_json::{Value, json};
 
@@ -181,4 +181,20 @@ async fn a_member_gains_no_say_by_claiming_that_its_history_starts_late() {
     end_together(&net).await;
     let to_the_end = format!("{period} --ledger {}", net.plan().ledger_url());
     assert_refused(statement_at(&net, &liar, &to_the_end), "which earlier offers");
+}
+
+#[tokio::test]
+async fn a_following_archive_outlasts_the_ledgers_absence_at_the_settlement() {
+    let net = Net::funded(spec(2)).await;
+    let (last, folder) = (end_together(&net).await, net.root().join("books"));
+    let (client, ledger) = (net.client(member(0)).unwrap(), net.ledger_client().clone());
+    let mut archiver = Archiver::open(client, None, Some(ledger), &folder).await.unwrap();
+    net.ledger().unwrap().kill();
+    let early = tokio::time::timeout(std::time::Duration::from_secs(3), archiver.follow()).await;
+    assert!(early.is_err(), "it gave up: {early:?}");
+
+    net.ledger().unwrap().start().unwrap();
+    archiver.follow().await.unwrap();
+    assert_eq!(archiver.finish().unwrap().last, Some(last));
+    assert!(folder.join(headwater_files::SETTLEMENT_FILE).exists());
 }

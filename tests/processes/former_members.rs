@@ -3,7 +3,7 @@
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{AppliedRound, Certificate, Hash, TransferId};
-use headwater_wallet::Verifier;
+use headwater_wallet::{Time, Verifier};
 
 use crate::relay::relay;
 use crate::support::*;
@@ -17,6 +17,10 @@ async fn forge(net: &Net, snapshot: u64) -> AppliedRound {
     round.transfers[0].transfer.body.outputs[0].amount += 1_000;
     let ids = round.transfers.iter().map(|it| Hash(it.transfer.id().0));
     round.header.transfers_root = round.header.root_over(ids.collect());
+    signed_by_former_keys(net, round)
+}
+
+fn signed_by_former_keys(net: &Net, round: AppliedRound) -> AppliedRound {
     let sign =
         |it| round.header.signed_by(&read_key(&net.folder(member(it)).join("head.key")).unwrap());
     let (header, signatures) = (round.header.clone(), [0, 1].map(sign).into());
@@ -57,6 +61,21 @@ pub async fn cannot_make_up_history(net: &Net, paid: TransferId) {
     let save =
         format!("archive save fork --url {url} --token-file token --manifest {}", file.display());
     let refused = move || assert_fails(&at, &save, "does not lead to");
+    tokio::task::spawn_blocking(refused).await.unwrap();
+
+    // A false time on the next snapshot would end the period before the payment.
+    let (mut late, to) = (forged.clone(), Time::now());
+    late.header.time_ms = to.0 + 1;
+    liar.tell(Lie::ForgesOne(Box::new(signed_by_former_keys(net, late))));
+    let ending = relay(liar.url.clone(), move |path, _, said| {
+        if path == "/v1/status" {
+            said["saved"] = snapshot.into();
+        }
+    });
+    let (at, payee, url) = (net.folder(member(0)), net.address(member(1)), ending.await);
+    let source = format!("--url {url} --token-file token --ledger {}", net.plan().ledger_url());
+    let statement = format!("statement {payee} --to {to} {source}");
+    let refused = move || assert_fails(&at, &statement, "does not lead to");
     tokio::task::spawn_blocking(refused).await.unwrap();
 
     let first = serde_json::json!(newest.through(0));

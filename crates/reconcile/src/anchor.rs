@@ -28,8 +28,7 @@ impl Anchor {
             backing.as_ref().map(|it| (header, it.certificate.header.edition()))
         });
         let signers = closing.map(|it| it.1).filter(|it| manifest.at(*it).speaks_for(manifest));
-        let lineage = Lineage::new(manifest.head_id());
-        let anchor = Self { manifest: manifest.clone(), signers, lineage };
+        let anchor = Self { signers, ..Self::with_no_ends(manifest) };
         let Some((last, _)) = closing else { return Ok(anchor) };
         let client = match source {
             Source::Member(client, _) => client,
@@ -41,16 +40,54 @@ impl Anchor {
         if signers.is_some() {
             anchor.lineage.trust(last.reference());
         } else {
-            let later = recent_certificate(client, manifest).await?;
-            later
-                .verify(manifest)
-                .context("the member has no certificate of all present members yet")?;
-            anchor.lineage.trust(later.header.reference());
+            anchor.trust_present_members(client).await?;
         }
         for (header, edition) in closing.into_iter().chain(opening) {
             anchor.require_tied(client, header, edition).await?;
         }
         Ok(anchor)
+    }
+
+    /// For the headers whose times choose the ends.
+    pub fn with_no_ends(manifest: &Manifest) -> Self {
+        Self {
+            manifest: manifest.clone(),
+            signers: None,
+            lineage: Lineage::new(manifest.head_id()),
+        }
+    }
+
+    /// Fails if former keys signed `backing`, and `header` leads to nothing by the present ones.
+    pub async fn require_true(
+        &self,
+        source: &Source,
+        header: &Header,
+        backing: &Backing,
+    ) -> Result<()> {
+        let edition = backing.certificate.header.edition();
+        let above = self.lineage.above(header.number);
+        if self.manifest.at(edition).speaks_for(&self.manifest) || above == Some(header.reference())
+        {
+            return Ok(());
+        }
+        match source {
+            Source::Archive(archive, _) => self.require_in(archive, header).await,
+            Source::Member(client, _) => {
+                if above.is_none() {
+                    self.trust_present_members(client).await?;
+                }
+                self.require_tied(client, header, edition).await
+            }
+        }
+    }
+
+    async fn trust_present_members(&self, client: &Client) -> Result<()> {
+        let later = recent_certificate(client, &self.manifest).await?;
+        later
+            .verify(&self.manifest)
+            .context("the member has no certificate of all present members yet")?;
+        self.lineage.trust(later.header.reference());
+        Ok(())
     }
 
     /// Every round of an archive is read, which ties the earlier ones to `closing`.

@@ -106,7 +106,7 @@ impl Archive {
 
     /// Fails unless its own certificates lead from `trusted` to the manifest of its last snapshot.
     /// Anyone can write a later manifest that keeps the head's id.
-    pub fn require_led_to_by(&self, trusted: &Manifest) -> Result<()> {
+    fn require_led_to_by(&self, trusted: &Manifest) -> Result<()> {
         let (Some(snapshots), false) = (self.snapshots(), trusted.includes(&self.manifest)) else {
             return Ok(());
         };
@@ -122,6 +122,15 @@ impl Archive {
             after = last.header.number;
             proven = shown.proven_by(&proven, rounds.iter().flat_map(|it| &it.certificate));
         }
+        Ok(())
+    }
+
+    /// Fails unless `trusted` leads to its last snapshot's manifest. Forgets any edition after both
+    /// of those, as nothing vouches for it.
+    pub fn prove_manifest(&mut self, trusted: &Manifest) -> Result<()> {
+        self.require_led_to_by(trusted)?;
+        let proven = trusted.edition().max(self.last_certificate()?.header.edition());
+        self.manifest = self.manifest.through(proven.min(self.manifest.edition()));
         Ok(())
     }
 
@@ -163,6 +172,11 @@ impl Archive {
     /// The snapshot that the head has settled on, if the folder says so.
     pub(crate) fn settled_on(&self) -> Option<u64> {
         self.settled.as_ref().map(|certificate| certificate.number())
+    }
+
+    /// The header of [`Self::settled_on`].
+    pub(crate) fn settled_header(&self) -> Option<&Header> {
+        self.settled.as_ref().map(|certificate| &certificate.header)
     }
 
     /// When the main ledger settled the head, if whoever saved the archive had that ledger.

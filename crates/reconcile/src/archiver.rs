@@ -10,7 +10,7 @@ use headwater_client::{Client, Error};
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{AppliedRound, BadReceipt, Header, Manifest, encoded_len};
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{LedgerClient, LedgerError};
 use headwater_store::Thinning;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -144,12 +144,17 @@ impl Archiver {
         self.prove_taken().await
     }
 
-    /// Takes rounds until the head has settled, and outlasts the member's absences. Cancel-safe.
+    /// Takes rounds until the head has settled, and outlasts absences of the member and the ledger.
+    /// Cancel-safe.
     pub async fn follow(&mut self) -> Result<()> {
         let mut is_away = false;
         loop {
-            match self.follow_once().await {
-                Ok(true) => return self.catch_up().await,
+            let is_done = match self.follow_once().await {
+                Ok(true) => self.catch_up().await.map(|()| true),
+                other => other,
+            };
+            match is_done {
+                Ok(true) => return Ok(()),
                 Ok(false) => is_away = false,
                 Err(error) if may_pass(&error) => {
                     if !std::mem::replace(&mut is_away, true) {
@@ -341,5 +346,10 @@ impl Archiver {
 
 /// For a moment after a turn, an honest member has no proof by the new manifest's members.
 fn may_pass(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(Error::is_transient) || error.is::<BadReceipt>()
+    error.downcast_ref().is_some_and(Error::is_transient)
+        || error.is::<BadReceipt>()
+        || matches!(
+            error.downcast_ref(),
+            Some(LedgerError::Unreachable { .. } | LedgerError::Failed { status: 500.., .. })
+        )
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::OpenOffer;
+use headwater_files::SETTLEMENT_FILE;
 use headwater_format::{AppliedRound, EntryId, HeaderRef, Offered};
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
@@ -29,7 +30,19 @@ impl Source {
             Self::Member(client, trust) => {
                 Ok(settled(client, trust).await?.map(|it| it.header.number))
             }
-            Self::Archive(archive, _) => Ok(archive.settled_on()),
+            Self::Archive(archive, ledger) => {
+                if let Some((said, ledger)) = archive.settled_header().zip(ledger.as_ref()) {
+                    let shown = ledger.settled_header(archive.manifest().head_id()).await?;
+                    ensure!(
+                        shown.is_some_and(|it| it.reference() == said.reference()),
+                        "the archive says that the head has settled on snapshot {}, and the main \
+                         ledger does not: check --ledger, or delete the archive's {SETTLEMENT_FILE} \
+                         and run `headwater archive save` again",
+                        said.number
+                    );
+                }
+                Ok(archive.settled_on())
+            }
         }
     }
 
@@ -39,9 +52,9 @@ impl Source {
             Self::Member(client, trust) => (client, trust),
             Self::Archive(archive, ledger) => {
                 let last = *self.snapshots().await?.end();
-                let time_ms = match (archive.settled_ms()?, ledger) {
-                    (None, Some(ledger)) => ledger.settled_ms(archive.manifest().head_id()).await?,
-                    (stored, _) => stored,
+                let time_ms = match ledger {
+                    Some(ledger) => ledger.settled_ms(archive.manifest().head_id()).await?,
+                    None => archive.settled_ms()?,
                 };
                 let (offers, _) = self.never_ended(party, last).await?;
                 return Ok(Returns { offers, time_ms: time_ms.filter(|it| *it > 0) });

@@ -23,7 +23,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 pub enum Source {
     Member(Client, Trust),
-    /// The ledger is asked only when the head settled, if the archive does not say.
+    /// The ledger is asked only to confirm and date a settlement that the archive has.
     Archive(Archive, Option<LedgerClient>),
 }
 

@@ -397,7 +397,14 @@ pub(crate) async fn timeline(
     manifest: &Manifest,
     kept: RangeInclusive<u64>,
 ) -> Result<Timeline<impl AsyncFn(u64) -> Result<Stamp>>> {
-    let stamp = async |number| Ok(Stamp::from(&source.header(manifest, number).await?.0));
+    let anchor = Anchor::with_no_ends(manifest);
+    let stamp = async move |number| {
+        let (header, backing) = source.header(manifest, number).await?;
+        if let Some(backing) = &backing {
+            anchor.require_true(source, &header, backing).await?;
+        }
+        Ok(Stamp::from(&header))
+    };
     Timeline::new(
         *kept.start().max(&1)..kept.end().saturating_add(1),
         ceiling_ms(Timestamp::now()),

@@ -214,3 +214,46 @@ async fn a_leaver_archives_all_of_a_head_that_settled_at_its_turn() {
     assert_eq!(saved["last"], last);
     assert_eq!(run(net.root(), &format!("archive verify books {}", net.naming()))["last"], last);
 }
+
+/// Member 1 leaves as another firm joins, and sees the new manifest in force.
+async fn replace_member_1(net: &Net) -> Joiner {
+    let joiner = joiner_beside(net, &[0], "--leave 1").await;
+    at(net, 1, &format!("{} --most-owned {DEPOSIT}", joiner.approve)).unwrap();
+    at(net, 0, &joiner.approve).unwrap();
+    net.wait_for_status(member(1), |it| it.membership == Membership::Left).await;
+    let leaver = net.client(member(1)).unwrap();
+    let has_turned = || async {
+        anyhow::ensure!(leaver.newest_manifest().await?.edition() == 1, "not in force yet");
+        Ok(())
+    };
+    headwater_devnet::wait_for(Some(net.member(member(1))), has_turned).await.unwrap();
+    joiner
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced firm's archive")]
+async fn a_firm_that_left_as_another_joined_archives_its_last_payment() {
+    let net = Net::funded(spec(2)).await;
+    let paid = net.send(1, 0, 5).await;
+    let _joiner = replace_member_1(&net).await;
+    // It fails at any leaver of an open head, but must write what there is.
+    let said = at(&net, 1, "archive save books --manifest next.json");
+    let kept = headwater_reconcile::Archive::open(&net.root().join("books")).unwrap().snapshots();
+    assert!(
+        kept.is_some_and(|it| it.contains(&paid)),
+        "known issue: a replaced firm's archive: {said:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced firm's receipts")]
+async fn a_firm_that_left_as_another_joined_gives_receipts() {
+    let net = Net::funded(spec(2)).await;
+    let transfer = net.prepare(member(1), Output::new(5, net.address(member(0)))).await.unwrap();
+    net.save(member(1), &transfer).await.unwrap();
+    let _joiner = replace_member_1(&net).await;
+    let receipt = net.client(member(1)).unwrap().receipt(transfer.id()).await;
+    let newest = headwater_files::read_manifest(&net.root().join("next.json")).unwrap();
+    let verdict = receipt.map(|it| it.verify(&newest, None));
+    assert!(matches!(verdict, Ok(Ok(_))), "known issue: a replaced firm's receipts: {verdict:?}");
+}

@@ -226,3 +226,18 @@ async fn ones_own_member_cannot_add_to_what_the_settlement_gave_back() {
     let statement = run(folder, &format!("statement {own} --asset EUR --own-member {node}"));
     assert_eq!(statement["closing"]["balance"], DEPOSIT.to_string());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archives_unproven_manifest_sets_no_decimals() {
+    let Market { net, folder, node, .. } = &Market::new().await;
+    run(folder, &format!("archive save books {node}"));
+    let own = net.head_address(member(0));
+    let statement = format!("statement {own} --asset EUR --archive books {}", net.naming());
+    let honest = run(folder, &statement);
+
+    let file = folder.join("books/manifest.json");
+    let mut made_up = headwater_files::read_manifest(&file).unwrap().amended();
+    made_up.assets.iter_mut().for_each(|it| it.unit.decimals += 1);
+    std::fs::write(file, headwater_files::pretty_json(&made_up)).unwrap();
+    assert_eq!(run(folder, &statement), honest);
+}

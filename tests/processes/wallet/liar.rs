@@ -44,6 +44,8 @@ pub enum Lie {
     Forges(Box<headwater_format::AppliedRound>),
     /// It gives this round for a statement's excerpts that start there.
     ForgesExcerpts(Box<headwater_format::AppliedRound>),
+    /// Serves this in place of the round with its number, and all others truly.
+    ForgesOne(Box<headwater_format::AppliedRound>),
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
     /// Each entry that it lists has the largest amount.
@@ -246,7 +248,8 @@ impl Liar {
             if let (Lie::Forges(round), "rounds") = (liar.lie(), route) {
                 body = encode(&vec![round]);
             }
-            if let (Lie::ForgesExcerpts(round), "excerpts") = (liar.lie(), route)
+            if let (Lie::ForgesExcerpts(round), "excerpts") | (Lie::ForgesOne(round), "rounds") =
+                (liar.lie(), route)
                 && headwater_format::decode::<Vec<headwater_format::AppliedRound>>(&body).unwrap()
                     [0]
                 .header
