@@ -8,4 +8,4 @@
 
 **Fix.** It also asks again while the ledger is unreachable or answers with a server error, in its last catching up too. That costs nothing.
 
-**Test.** `a_following_archive_outlasts_the_ledgers_absence_at_the_settlement`, seen to fail.
+**Tests.** `a_following_archive_outlasts_the_ledgers_absence_at_the_settlement` for the library, and `archive_outages.rs` for the command. Both were seen to fail.

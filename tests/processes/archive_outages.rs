@@ -11,7 +11,6 @@ use crate::relay::relay;
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a ledger outage ends --follow")]
 async fn a_followed_archive_outlasts_a_ledger_outage_at_the_settlement() {
     let net = Arc::new(Net::funded(spec(2)).await);
     for index in [0, 1] {
@@ -46,10 +45,6 @@ async fn a_followed_archive_outlasts_a_ledger_outage_at_the_settlement() {
 
     let has_ended = || async { follower.exit_status().context("it still runs") };
     let status = wait_for(None, has_ended).await.unwrap();
-    assert!(
-        status.success(),
-        "known issue: a ledger outage ends --follow: {}",
-        follower.log_tail()
-    );
+    assert!(status.success(), "{}", follower.log_tail());
     assert!(books.join(SETTLEMENT_FILE).exists());
 }

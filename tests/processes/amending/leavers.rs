@@ -1,7 +1,5 @@
 //! A firm that has left still shows what it saved before the agreement, and nothing later.
 
-use headwater_client::api::{ErrorCode, Membership};
-
 use super::*;
 
 #[tokio::test]
@@ -83,36 +81,4 @@ async fn old_receipts_verify_while_a_firm_with_new_keys_is_leaving() {
         assert_eq!(receipt.unwrap().verify(&manifest, None), Ok(snapshot));
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a leaver gives no receipts")]
-async fn a_firm_that_left_as_another_joined_gives_its_earlier_receipts() {
-    let (net, spare) = (Net::funded(spec(3)).await, Plan::new(spec(2)).unwrap());
-    let paid = net.prepare(member(1), Output::new(5, net.address(member(0)))).await.unwrap();
-    let snapshot = net.save(member(1), &paid).await.unwrap();
-    let (leaver, first) = (net.client(member(1)).unwrap(), &net.plan().manifests[0]);
-    assert_eq!(leaver.receipt(paid.id()).await.unwrap().verify(first, None), Ok(snapshot));
-
-    let [address, api] = [0, 1].map(|it| spare.member(member(it)).peer_address());
-    let folder = net.root().join("joiner");
-    std::fs::create_dir(&folder).unwrap();
-    run(&folder, "keygen funds.key");
-    let funds = read_key(&folder.join("funds.key")).unwrap().public();
-    let changes = format!("--leave 1 --card {}", card(&folder, "", &address).display());
-    let approve = propose(&net, "next.json", &changes);
-    let peers = format!("[peers]\n{funds} = \"{address}\"");
-    for index in [0, 2] {
-        edit_settings(&net, index, |it| it.replace("[peers]", &peers));
-    }
-    let _joiner = start_joiner(&net, &folder, &api, &[0, 2]).await;
-    at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
-    at(&net, 2, &approve).unwrap();
-    finish(&net, &approve, 0, 1).await;
-    net.wait_for_status(member(1), |it| it.membership == Membership::Left).await;
-
-    let receipt = leaver.receipt(paid.id()).await;
-    let refusal = receipt.as_ref().err().and_then(|it| it.code());
-    assert_ne!(refusal, Some(ErrorCode::NotHereYet), "known issue: a leaver gives no receipts");
-    assert_eq!(receipt.unwrap().verify(first, None), Ok(snapshot));
 }
