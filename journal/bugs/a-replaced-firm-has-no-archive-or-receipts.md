@@ -1,13 +1,14 @@
-# A firm that left as another joined gives no archive or receipts
-
-This is open.
+# A firm that left as another joined gave no archive or receipts
 
 **Found by** a model tester, on real processes.
 
-**How it showed.** At the leaver's node, `receipt get` says to ask again, for ever. So does `archive save`, which leaves out the last rounds: the books ended on 5,000 for a true 0.
+**How it showed.** At the leaver's node, `receipt get` said to ask again, for ever. So did `archive save`, which left out the last rounds: the books ended on 5,000 for a true 0.
 
-**Cause.** After a join, `add_descent` ties an earlier snapshot to a certificate of the new members. A leaver serves no ancestors from after the agreement, so it never can. The archive's part came with the rule that `archive save` writes only what is proven saved, which asks for such a receipt.
+**Cause.** After a join, a receipt ties its snapshot to a certificate of the new members. The leaver has their first certificate, but never ran that round, and the way down looked for every header in its log.
+The archive's part came with the rule that `archive save` writes only what is proven saved, which asks for such a receipt.
 
-**Fix.** None was tried. The leaver could keep and serve the headers from the agreement to the new members' first certificate. Dropping the descent is no fix, as a reader with the new manifest must refuse what only former keys signed.
+**Fix.** The way down takes its first header from the certificate. If a leaver still lacks a header, it gives the receipt without that proof, which verifies with the manifest of its time. No test has produced that case. The fix costs nothing.
 
-**Tests.** `a_firm_that_left_as_another_joined_archives_its_last_payment` and `a_firm_that_left_as_another_joined_gives_receipts` are expected to fail.
+**A wrong guess.** We first thought that the leaver withheld headers from after the agreement. It serves those.
+
+**Tests.** `a_firm_that_left_as_another_joined_archives_its_last_payment` and `a_firm_that_left_as_another_joined_gives_receipts`, both seen to fail.

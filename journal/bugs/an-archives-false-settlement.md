@@ -8,6 +8,6 @@
 
 **Fix.** A ledger that is given must show the same header as settled, and its time counts in place of the archive's. So such a statement now fails while that ledger is down.
 
-**Still open with no ledger.** After a close, a true archive and a forged one look the same offline: each ends with an ordinary certificate. The fix left to try is to refuse the payout there unless all agreed to the end, as at a member. That was not tried. It would make honest archives of closed heads depend on the ledger, so it needs a way to say that an archive is one's own.
+With no ledger, a true archive of a closed head and a forged one look the same. So a statement that reaches the payout is refused, as at a member, unless all agreed to the end or `--own-member` says that the archive is the firm's own. Offline statements of a closed head now need that flag.
 
-**Tests.** `an_archives_settlement_must_be_the_ledgers`, seen to fail. `an_archives_false_settlement_books_no_payout_with_no_ledger` is expected to fail.
+**Tests.** `an_archives_settlement_must_be_the_ledgers` and `an_archives_false_settlement_books_no_payout_with_no_ledger`, both seen to fail.

@@ -70,7 +70,7 @@ pub struct Args {
     /// The head's manifest, from a source that you trust. At a member it is needed unless an address names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances.
+    /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances. With --archive: your firm saved it, so its settlement needs no ledger.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
     own_member: bool,
     #[command(flatten)]
@@ -112,6 +112,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn source(args: &Args) -> Result<Source> {
+    let ledger = args.ledger.client_if_given()?;
+    let trust = |manifest| Trust { manifest, ledger, is_own_member: args.own_member };
     if let Some(folder) = &args.archive {
         let (mut archive, given) =
             (Archive::open(folder)?, args.manifest.as_deref().map(read_manifest).transpose()?);
@@ -122,7 +124,8 @@ async fn source(args: &Args) -> Result<Source> {
         );
         given.iter().try_for_each(|it| archive.prove_manifest(it))?;
         archive.require_ends_with_keys_of(given.as_ref().unwrap_or(archive.manifest()))?;
-        return Ok(Source::Archive(archive, args.ledger.client_if_given()?));
+        let trust = trust(archive.manifest().clone());
+        return Ok(Source::Archive(archive.into(), trust));
     }
     let client = args.node.client()?;
     let manifest = match &args.manifest {
@@ -140,8 +143,7 @@ async fn source(args: &Args) -> Result<Source> {
         true => manifest,
         false => args.ledger.confirm(manifest, HEAD_TIMEOUT).await?,
     };
-    let (client, ledger) = (client.for_head(manifest.head_id()), args.ledger.client_if_given()?);
-    Ok(Source::Member(client, Trust { manifest, ledger, is_own_member: args.own_member }))
+    Ok(Source::Member(client.for_head(manifest.head_id()), trust(manifest)))
 }
 
 async fn write(

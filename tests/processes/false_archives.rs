@@ -114,13 +114,18 @@ async fn an_archives_settlement_must_be_the_ledgers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an archive's word for the settlement")]
 async fn an_archives_false_settlement_books_no_payout_with_no_ledger() {
     let net = Net::funded(spec(2)).await;
     let statement = with_a_false_settlement(&net).await;
-    let made = try_run(&net.folder(member(0)), &statement);
-    assert!(
-        made.ok().is_none_or(|it| it["paid_out"].is_null()),
-        "known issue: an archive's word for the settlement"
+    let at = net.folder(member(0));
+    assert_fails(&at, &statement, "only the main ledger can show that");
+    assert_fails(
+        &at,
+        &format!("{statement} --to 2100-01-01"),
+        "only the main ledger can show that",
     );
+
+    let said = Archive::open(&at.join("books")).unwrap().snapshots().unwrap().into_inner().1;
+    assert!(run(&at, &format!("{statement} --to {said}"))["paid_out"].is_null());
+    assert!(!run(&at, &format!("{statement} --own-member"))["paid_out"].is_null());
 }

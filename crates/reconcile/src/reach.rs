@@ -25,9 +25,13 @@ pub(crate) async fn reach(
     to: Option<Bound>,
 ) -> Result<(RangeInclusive<u64>, u64)> {
     let (first, mut last) = source.snapshots().await?.into_inner();
-    let Source::Member(client, trust) = source else {
-        let is_whole = source.settled_on().await? == Some(last);
-        return Ok((first..=last, if is_whole { u64::MAX } else { 0 }));
+    let (client, trust) = match source {
+        Source::Member(client, trust) => (client, trust),
+        Source::Archive(archive, _) => {
+            // A statement that reaches the settlement goes on to check it.
+            let is_whole = archive.settled_on() == Some(last);
+            return Ok((first..=last, if is_whole { u64::MAX } else { 0 }));
+        }
     };
     // Another firm's member could call any snapshot the newest.
     let now = (to.is_none() && !trust.is_own_member).then(Timestamp::now);

@@ -11,7 +11,7 @@ use headwater_format::{AppliedRound, EntryId, HeaderRef, Offered};
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
 use crate::anchor::Anchor;
-use crate::trust::{Settled, settled_header, settlement};
+use crate::trust::{NEEDS_LEDGER, Settled, settled_header, settlement};
 use crate::walk::walk_named_rounds;
 use crate::{Chain, Source, Trust};
 
@@ -25,32 +25,43 @@ pub struct Returns {
 }
 
 impl Source {
-    pub(crate) async fn settled_on(&self) -> Result<Option<u64>> {
-        match self {
+    /// Fails if the source says so, and nothing proves it.
+    pub(crate) async fn has_settled_on(&self, snapshot: u64) -> Result<bool> {
+        let (archive, trust) = match self {
             Self::Member(client, trust) => {
-                Ok(settled(client, trust).await?.map(|it| it.header.number))
+                return Ok(settled(client, trust)
+                    .await?
+                    .is_some_and(|it| it.header.number == snapshot));
             }
-            Self::Archive(archive, ledger) => {
-                if let Some((said, ledger)) = archive.settled_header().zip(ledger.as_ref()) {
-                    let shown = ledger.settled_header(archive.manifest().head_id()).await?;
-                    ensure!(
-                        shown.is_some_and(|it| it.reference() == said.reference()),
-                        "the archive says that the head has settled on snapshot {}, and the main \
-                         ledger does not: check --ledger, or delete the archive's {SETTLEMENT_FILE} \
-                         and run `headwater archive save` again",
-                        said.number
-                    );
-                }
-                Ok(archive.settled_on())
-            }
-        }
+            Self::Archive(archive, trust) => (archive, trust),
+        };
+        let Some(said) = archive.settled_header().filter(|it| it.number == snapshot) else {
+            return Ok(false);
+        };
+        let Some(ledger) = &trust.ledger else {
+            // After a close, any earlier certificate would look just like the final one.
+            ensure!(
+                said.last || trust.is_own_member,
+                "the archive says that the head has settled, and {NEEDS_LEDGER}. Or add --own-member \
+                 if your own firm saved the archive, or end before the payout with --to {snapshot}"
+            );
+            return Ok(true);
+        };
+        let shown = ledger.settled_header(archive.manifest().head_id()).await?;
+        ensure!(
+            shown.is_some_and(|it| it.reference() == said.reference()),
+            "the archive says that the head has settled on snapshot {snapshot}, and the main ledger \
+             does not: check --ledger, or delete the archive's {SETTLEMENT_FILE} and run `headwater \
+             archive save` again"
+        );
+        Ok(true)
     }
 
     /// Those that the party made, in a head that has settled.
     pub(crate) async fn returns(&self, anchor: &Arc<Anchor>, party: Party) -> Result<Returns> {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
-            Self::Archive(archive, ledger) => {
+            Self::Archive(archive, Trust { ledger, .. }) => {
                 let last = *self.snapshots().await?.end();
                 let time_ms = match ledger {
                     Some(ledger) => ledger.settled_ms(archive.manifest().head_id()).await?,

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
-use headwater_ledger_net::LedgerClient;
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, Trust, chain::Chain};
@@ -24,7 +23,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(20);
 pub enum Source {
     Member(Client, Trust),
     /// The ledger is asked only to confirm and date a settlement that the archive has.
-    Archive(Archive, Option<LedgerClient>),
+    Archive(Box<Archive>, Trust),
 }
 
 /// The proof that every member signed a header.

@@ -138,7 +138,7 @@ impl Statement {
         }
         let ms = |bound: Option<Bound>| bound.and_then(Bound::time).map(ceiling_ms);
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
-        let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
+        let aftermath_ms = (goes_on && source.has_settled_on(last).await?)
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
         let anchor = Arc::new(Anchor::new(&source, &manifest, [&opening, &closing]).await?);
         if let Source::Member(client, trust) = &source {

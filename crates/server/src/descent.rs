@@ -26,7 +26,9 @@ impl App {
 
     pub async fn ancestors(&self, from: u64, to: u64) -> Result<Vec<Ancestor>> {
         let saved = self.saved();
-        self.read_history(move |db| db.ancestors(from, to, saved)).await
+        let best = if self.is_exposed() { self.best_certificate().await? } else { None };
+        let best = best.map(|it| it.header);
+        self.read_history(move |db| db.ancestors((from, to), saved, best.as_ref())).await
     }
 
     pub async fn add_descent(&self, proof: &mut HeaderProof) -> Result<()> {
@@ -45,7 +47,13 @@ impl App {
         let later = all.max_by_key(|it| it.header.edition()).ok_or_else(|| {
             Problem::new(ErrorCode::NotHereYet, "this member has no later certificate yet")
         })?;
-        let ancestors = self.ancestors(later.number(), to.number).await?;
+        let ancestors = match self.ancestors(later.number(), to.number).await {
+            // No more headers reach a firm that has left. The proof holds for the manifest of its time.
+            Err(problem) if self.is_exposed() && problem.0.code == ErrorCode::NotHereYet => {
+                return Ok(());
+            }
+            found => found?,
+        };
         proof.descent = Descent::new(&later, ancestors, to.number).map(Box::new);
         Ok(())
     }

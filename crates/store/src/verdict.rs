@@ -211,11 +211,18 @@ impl Database {
         Ok(receipt.filter(|it| snapshot == 0 || shows_saved(&it.snapshot, &it.holds, at)))
     }
 
-    /// The way down from one certified header to an earlier one.
-    pub fn ancestors(&self, from: u64, to: u64, saved: u64) -> Result<Vec<Ancestor>, HistoryError> {
-        let header = |number| match number > saved {
-            true => self.header(number)?.ok_or(HistoryError::NotHereYet),
-            false => self.saved_header(number),
+    /// The way down from one certified header to an earlier one. A firm that has left never ran the
+    /// new members' first round, so it has that header only as `certified`.
+    pub fn ancestors(
+        &self,
+        (from, to): (u64, u64),
+        saved: u64,
+        certified: Option<&Header>,
+    ) -> Result<Vec<Ancestor>, HistoryError> {
+        let header = |number| match certified {
+            Some(header) if header.number == number => Ok(header.clone()),
+            _ if number > saved => self.header(number)?.ok_or(HistoryError::NotHereYet),
+            _ => self.saved_header(number),
         };
         Ancestor::path((from, to), header).collect()
     }

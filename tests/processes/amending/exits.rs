@@ -223,7 +223,10 @@ async fn replace_member_1(net: &Net) -> Joiner {
     net.wait_for_status(member(1), |it| it.membership == Membership::Left).await;
     let leaver = net.client(member(1)).unwrap();
     let has_turned = || async {
-        anyhow::ensure!(leaver.newest_manifest().await?.edition() == 1, "not in force yet");
+        anyhow::ensure!(
+            leaver.exit_kit().await?.certificate.header.edition() == 1,
+            "not in force yet"
+        );
         Ok(())
     };
     headwater_devnet::wait_for(Some(net.member(member(1))), has_turned).await.unwrap();
@@ -231,7 +234,6 @@ async fn replace_member_1(net: &Net) -> Joiner {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replaced firm's archive")]
 async fn a_firm_that_left_as_another_joined_archives_its_last_payment() {
     let net = Net::funded(spec(2)).await;
     let paid = net.send(1, 0, 5).await;
@@ -239,21 +241,27 @@ async fn a_firm_that_left_as_another_joined_archives_its_last_payment() {
     // It fails at any leaver of an open head, but must write what there is.
     let said = at(&net, 1, "archive save books --manifest next.json");
     let kept = headwater_reconcile::Archive::open(&net.root().join("books")).unwrap().snapshots();
-    assert!(
-        kept.is_some_and(|it| it.contains(&paid)),
-        "known issue: a replaced firm's archive: {said:?}"
-    );
+    assert!(kept.is_some_and(|it| it.contains(&paid)), "{said:?}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replaced firm's receipts")]
 async fn a_firm_that_left_as_another_joined_gives_receipts() {
     let net = Net::funded(spec(2)).await;
     let transfer = net.prepare(member(1), Output::new(5, net.address(member(0)))).await.unwrap();
     net.save(member(1), &transfer).await.unwrap();
     let _joiner = replace_member_1(&net).await;
-    let receipt = net.client(member(1)).unwrap().receipt(transfer.id()).await;
+    let leaver = net.client(member(1)).unwrap();
     let newest = headwater_files::read_manifest(&net.root().join("next.json")).unwrap();
-    let verdict = receipt.map(|it| it.verify(&newest, None));
-    assert!(matches!(verdict, Ok(Ok(_))), "known issue: a replaced firm's receipts: {verdict:?}");
+    leaver.receipt(transfer.id()).await.unwrap().verify(&newest, None).unwrap();
+
+    // Also once the ledger shows a certificate from after rounds that it never saw.
+    let stayer = net.client(member(0)).unwrap();
+    for _ in 0..3 {
+        net.send(0, 0, 1).await;
+    }
+    stayer.close(newest.head_id()).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    let receipt = leaver.receipt(transfer.id()).await.unwrap();
+    receipt.verify(&net.plan().manifests[0], None).unwrap();
+    receipt.verify(&newest, None).unwrap();
 }

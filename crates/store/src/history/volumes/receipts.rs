@@ -64,7 +64,8 @@ impl Database {
         let newest = self.certified().map_or(Ok(None), |it| self.certificate(it))?;
         let to = receipt.snapshot.certificate.header.reference();
         if let Some((later, to)) = newest.filter(|it| it.header.edition() > 0).zip(to) {
-            let path = HistoryError::if_here(self.ancestors(later.number(), to.number, at.saved))?;
+            let path =
+                HistoryError::if_here(self.ancestors((later.number(), to.number), at.saved, None))?;
             receipt.snapshot.descent =
                 path.and_then(|it| Descent::new(&later, it, to.number)).map(Box::new);
         }
