@@ -115,3 +115,22 @@ async fn an_archive_takes_nothing_past_its_settlement_and_says_so() {
     std::fs::remove_file(books.join(SETTLEMENT_FILE)).unwrap();
     assert!(run(&folder, &save)["last"].as_u64() > Some(pair.first.1));
 }
+
+#[tokio::test]
+async fn a_folder_that_nobody_has_filled_since_an_amendment_opens_after_the_settlement() {
+    let table = |folder: &Path, machine| match machine {
+        0 => store_in(folder) + "keep_days = 30\n",
+        _ => String::new(),
+    };
+    let pair = Pair::start_in(Spec { groups: [member(0)].into(), ..spec(2) }, table).await;
+    let (net, first) = (&pair.net, &pair.net.plan().manifests[0]);
+    // With `keep_days`, each node fills a folder of its own. The shared one is from before that.
+    let shared = stored_folder(net);
+    std::fs::create_dir_all(&shared).unwrap();
+    headwater_files::write_manifest(&shared.join("manifest.json"), first).unwrap();
+
+    crate::amending::replace_keys_of_member_1(net).await;
+    net.client(member(1)).unwrap().close(first.head_id()).await.unwrap();
+    pair.until(|| shared.join(SETTLEMENT_FILE).exists()).await;
+    assert_eq!(Archive::open(&shared).unwrap().manifest().edition(), 1);
+}

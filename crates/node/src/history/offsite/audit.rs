@@ -147,6 +147,9 @@ impl Offsite {
         let Some(certificate) = last.map(Arc::unwrap_or_clone) else { return Ok(()) };
         self.require_own_store().await?;
         let (head, text) = (certificate.header.head, pretty_json(&Settlement { certificate }));
+        // Readers check it by the folder's manifest, and nobody renews that in a folder out of use.
+        let manifest = pretty_json(&*self.manifest.borrow());
+        self.bucket.put_in_archives(MANIFEST_FILE, manifest.into()).await?;
         self.bucket.put_in_archives(SETTLEMENT_FILE, text.into()).await?;
         let unknown = "the main ledger does not say when the head settled";
         let time_ms = self.ledger.settled_ms(head).await.context(unknown)?.context(unknown)?;
