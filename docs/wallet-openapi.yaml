@@ -366,8 +366,8 @@ paths:
                 orders: { type: object, maxProperties: 500, additionalProperties: { type: string }, description: Each id with the hash of its order. }
       responses:
         "200":
-          description: For each of those orders, an alias of each token
-          content: { application/json: { schema: { type: object, required: [tokens], properties: { tokens: { type: object, additionalProperties: { type: array } } } } } }
+          description: For each of those orders, an alias of each good token, or else its id under `cancelled`
+          content: { application/json: { schema: { type: object, required: [tokens, cancelled], properties: { tokens: { type: object, additionalProperties: { type: array } }, cancelled: { type: array } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:

@@ -1,18 +1,14 @@
-# A standby trusts a token that its partner has dropped
+# A standby trusted a token that its partner had dropped
 
-**Open.** No fix has been built.
+**Found by** a model tester, reading the code. A test then showed it on real processes. Both wallets had an order, and it was sent again to the one that paid, with a token that only that one listed. All the order's tokens were taken out, and that wallet died before its cancellation was saved. The standby paid the order.
 
-**Found by** a model tester, reading the code. The test then showed it on real processes. Both wallets have an order, and it is sent again to the one that pays, with a token that only that one lists. All the order's tokens are taken out, and that wallet dies before its cancellation is saved. The standby pays the order.
+**Cause.** A standby asks with which tokens its partner has each order. It stored one that its own file lacked as good for ever.
 
-**Cause.** A standby asks with which tokens its partner has each order. It stores one that its own file lacks with `judged_by: None`, which always counts as good. Later answers only add tokens.
+**Fix.** Only a wallet's own file makes a stored token good. One that the partner names is stored by its alias, and counts once the file lists it. Until then the order goes on only by the partner's latest answer, which is kept in memory, asked for again four times a second, and forgotten at a take-over. So no hand-over can carry such a token back either.
+The partner also names the orders that it is cancelling, and the standby cancels its copies. That covers a copy that was handed over, which the partner's own token stands behind.
 
-**Options, none of them tried.**
+**Options.** Having the partner name the tokens that it has dropped looked best at first. It fails if the partner dies before it is asked, as when the standby is down. Trusting no word of the partner would bring back [the cancelling of a resent order](a-standby-went-by-an-old-token.md) while both run. Our first try let the partner vouch even for a token that this wallet's own file had dropped, which an older test caught.
 
-- Drop such a token once the partner no longer names it. But the answer does not tell a removed token from one that the partner has forgotten, as after a restore of its journal, so a good order could be cancelled. The partner would have to name the tokens that it has dropped, and `Sender::join` keep them dropped. This looks best. It does not help if the partner dies before the standby asks again.
-- Trust no token that the wallet's own file lacks. That brings back [the cancelling of a resent order](a-standby-went-by-an-old-token.md), while a new token is in only one file.
+**Cost.** If an order's only good token is in the file of a partner that does not answer, the wallet that pays cancels it. It cannot tell that from a token that was taken out there.
 
-**A lead.** `to_hand_over` names such a token too, and the partner then judges it by the standby's token if it has no listed copy. So a hand-over may carry the trust back.
-
-**Meanwhile,** list each token in both files, and take it out of both.
-
-**Test.** `a_standby_pays_no_order_of_a_token_that_has_left_its_partners_file`, which is expected to fail. It leaves the standby 2 s to ask again.
+**Tests.** The last four of `removed_tokens.rs`. Three failed before the fix, and the one that lists the token later guards against cancelling too much. Also the simulator's `senders.rs`.

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Bounds the tokens that a partner can name, and that this wallet's file lacks.
 const MAX_UNLISTED: usize = 8;
 
-/// The hash of a token.
+/// The hash of a token, or the alias by which the partner has named it.
 pub type Caller = [u8; 32];
 
 /// A token that has sent an order, to this wallet or to its partner.
@@ -13,12 +13,12 @@ pub type Caller = [u8; 32];
 pub struct Sender {
     pub token: Caller,
     /// The token of this wallet's file whose rights count. For one that the file lacks, that is the
-    /// token with which the order was handed over, or none if the wallet has asked its partner itself.
+    /// token with which the order was handed over. None for a customer's, which the book judges.
     pub judged_by: Option<Caller>,
 }
 
 impl Sender {
-    /// A token of this wallet's file.
+    /// A token that counts while this wallet's file has it.
     pub fn listed(token: Caller) -> Self {
         Self { token, judged_by: Some(token) }
     }

@@ -1,5 +1,7 @@
 //! Which tokens stand behind each pending order, and how two partners name them to each other.
 
+use std::sync::Arc;
+
 use axum::http::HeaderMap;
 use headwater_book::{Caller, Sender, SeriesId, Task};
 use headwater_format::{Address, Hash, hash_of};
@@ -17,8 +19,16 @@ pub const MAX_ASKED: usize = 500;
 /// The most tokens that a hand-over names for one order.
 const MAX_NAMED: usize = 2;
 
+/// The token of the file that has this hash or [`alias`].
+fn in_file(access: &Access, caller: Caller) -> Option<Arc<Grant>> {
+    access.in_file(TokenId::from_bytes(caller)).or_else(|| {
+        let mut tokens = access.tokens_in_file().into_iter();
+        access.in_file(tokens.find(|token| alias(token.to_bytes()).0 == caller)?)
+    })
+}
+
 pub fn may_pay(access: &Access, caller: Caller, from: &Address) -> bool {
-    let grant = access.in_file(TokenId::from_bytes(caller));
+    let grant = in_file(access, caller);
     grant.is_some_and(|it| it.require(Scope::Pay).is_ok() && it.covers(from))
 }
 
@@ -52,7 +62,12 @@ fn of_customer(token: SeriesId) -> Caller {
 /// The tokens for whose sake this wallet would pay the order.
 pub fn to_hand_over(access: &Access, task: &Task) -> Vec<Hash> {
     let newest_first = task.senders.iter().rev().filter(|it| is_good(access, task, it));
-    newest_first.take(MAX_NAMED).map(|it| Hash(it.token)).collect()
+    newest_first.take(MAX_NAMED).map(|it| Hash(own_hash(access, it))).collect()
+}
+
+fn own_hash(access: &Access, sender: &Sender) -> Caller {
+    let grant = in_file(access, sender.token).filter(|_| sender.is_listed());
+    grant.map_or(sender.token, |it| it.token().to_bytes())
 }
 
 fn is_good(access: &Access, task: &Task, sender: &Sender) -> bool {
@@ -64,7 +79,27 @@ fn is_good(access: &Access, task: &Task, sender: &Sender) -> bool {
 pub fn vouched_for(access: &Access, task: &Task) -> Vec<Hash> {
     let listed = task.senders.iter().filter(|it| it.is_listed() && is_good(access, task, it));
     let customer = task.token.filter(|_| task.senders.is_empty()).map(of_customer);
-    listed.map(|it| it.token).chain(customer).map(alias).collect()
+    listed.map(|it| own_hash(access, it)).chain(customer).map(alias).collect()
+}
+
+/// Whether this wallet leaves the token of that alias to its partner. It does so for none that its own
+/// file has, or has had while the order was pending.
+pub fn is_only_partners(access: &Access, task: &Task, named: &Hash) -> bool {
+    in_file(access, named.0).is_none() && listed_sender(task, named).is_none()
+}
+
+fn listed_sender(task: &Task, named: &Hash) -> Option<Sender> {
+    task.senders.iter().copied().find(|it| it.is_listed() && alias(it.token) == *named)
+}
+
+/// What to store of a token that the partner has [`vouched_for`]. One that this wallet's file lacks
+/// counts for nothing until it is listed there too.
+pub fn of_partners_word(access: &Access, task: &Task, named: &Hash) -> Sender {
+    let new = || Sender::listed(own_hash(access, &Sender::listed(named.0)));
+    match task.token.map(of_customer).filter(|token| alias(*token) == *named) {
+        Some(token) => Sender { token, judged_by: None },
+        None => listed_sender(task, named).unwrap_or_else(new),
+    }
 }
 
 /// With the token's own hash, whoever asks could hand orders over in its name.

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
 use super::lies::firm_with_liar;
-use crate::support::run;
+use crate::support::{run, wait_for_log};
 
 /// The firm's file with one more token, and that token.
 fn with_token(firm: &Firm, mut grant: Value) -> (Value, String) {
@@ -103,6 +103,31 @@ impl Pair {
         Self { firm, liar, standby, payer, config }
     }
 
+    /// Sends "resent" to the payer with the token "desk", and leaves the standby's file with neither
+    /// of its tokens. Returns the payer's file, and that token.
+    async fn resend_with_a_token_of_the_payers(&mut self) -> (Value, Token) {
+        let desk = Token::create(&self.firm.folder.path().join("desk")).unwrap();
+        let mut with_desk = self.config.clone();
+        with_desk.as_object_mut().unwrap().remove("partner");
+        let grant = json!({ "file": "../desk", "scope": "pay" });
+        with_desk["api"]["tokens"].as_array_mut().unwrap().push(grant);
+        self.payer.reload_with(&with_desk);
+        until_token_works(&self.payer, desk.secret(), true).await;
+        submit_with(&mut self.payer, desk.secret(), "resent").await;
+        self.config["api"] = self.firm.config["api"].clone();
+        self.standby.restart_with(&self.config).await;
+        // So the standby has asked its partner about both orders.
+        assert_eq!(ending(&self.standby, "left").await, "cancelled");
+        (with_desk, desk)
+    }
+
+    /// The payer dies, and what it has sent is lost.
+    async fn lose_payer(&self) {
+        self.payer.process.kill();
+        sleep(Duration::from_secs(1)).await;
+        self.liar.tell(Lie::None);
+    }
+
     async fn assert_only_the_resent_one_is_paid(&self) {
         assert_eq!(ending(&self.payer, "left").await, "cancelled");
         self.liar.tell(Lie::None);
@@ -154,37 +179,52 @@ async fn an_order_that_poses_as_a_customers_ends_with_the_token_that_sent_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a standby trusts a token that its partner has dropped")]
 async fn a_standby_pays_no_order_of_a_token_that_has_left_its_partners_file() {
     let mut pair = Pair::start().await;
-    let desk = Token::create(&pair.firm.folder.path().join("desk")).unwrap();
-    let mut with_desk = pair.config.clone();
-    with_desk.as_object_mut().unwrap().remove("partner");
-    let grant = json!({ "file": "../desk", "scope": "pay" });
-    with_desk["api"]["tokens"].as_array_mut().unwrap().push(grant);
-    pair.payer.reload_with(&with_desk);
-    until_token_works(&pair.payer, desk.secret(), true).await;
-    submit_with(&mut pair.payer, desk.secret(), "resent").await;
-    pair.config["api"] = pair.firm.config["api"].clone();
-    pair.standby.restart_with(&pair.config).await;
-    // So the standby has asked its partner about both orders.
-    assert_eq!(ending(&pair.standby, "left").await, "cancelled");
-
+    let (_, desk) = pair.resend_with_a_token_of_the_payers().await;
     // The partner dies before its cancellation is saved, but leaves the standby time to ask again.
     pair.liar.tell(Lie::DropsTransfers);
     pair.payer.reload_with(&pair.firm.config);
     until_token_works(&pair.payer, desk.secret(), false).await;
     sleep(Duration::from_secs(2)).await;
-    pair.payer.process.kill();
-    // What the dead wallet had sent is dropped too.
-    sleep(Duration::from_secs(1)).await;
-    pair.liar.tell(Lie::None);
-    let status = ending(&pair.standby, "resent").await;
-    assert!(
-        status != "saved",
-        "known issue: a standby trusts a token that its partner has dropped"
-    );
-    assert_eq!(status, "cancelled");
+    pair.lose_payer().await;
+    assert_eq!(ending(&pair.standby, "resent").await, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_was_down_when_the_token_left_its_partners_file_does_not_pay_either() {
+    let mut pair = Pair::start().await;
+    let (_, desk) = pair.resend_with_a_token_of_the_payers().await;
+    pair.standby.process.kill();
+    pair.liar.tell(Lie::DropsTransfers);
+    pair.payer.reload_with(&pair.firm.config);
+    until_token_works(&pair.payer, desk.secret(), false).await;
+    pair.lose_payer().await;
+    pair.standby.restart_with(&pair.config).await;
+    assert_eq!(ending(&pair.standby, "resent").await, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_pays_for_its_dead_partners_token_once_its_own_file_lists_it() {
+    let mut pair = Pair::start().await;
+    let (mut with_desk, _) = pair.resend_with_a_token_of_the_payers().await;
+    pair.standby.process.kill();
+    pair.lose_payer().await;
+    with_desk["api"]["tokens"].as_array_mut().unwrap().retain(|it| it["file"] != "../shop");
+    pair.config["api"] = with_desk["api"].take();
+    pair.standby.restart_with(&pair.config).await;
+    assert_eq!(ending(&pair.standby, "resent").await, "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_pays_no_order_that_its_partner_was_cancelling() {
+    let pair = Pair::start().await;
+    pair.liar.tell(Lie::DropsTransfers);
+    assert_eq!(pair.payer.cancel("left").await["status"], "pending");
+    wait_for_log(&pair.standby.process, "the partner is cancelling").await;
+    pair.lose_payer().await;
+    assert_eq!(ending(&pair.standby, "left").await, "cancelled");
+    assert_eq!(ending(&pair.standby, "resent").await, "saved");
 }
 
 async fn until_token_works(wallet: &Service, token: &str, works: bool) {

@@ -18,6 +18,9 @@ pub struct Callers {
     unchecked: Vec<IdHash>,
     /// Orders that have no good token here, and may have one at the partner. None of them is signed.
     held: BTreeSet<IdHash>,
+    /// Such orders that go on, as the partner has just said that it has one. This is never stored,
+    /// since the token could leave the partner's file unseen.
+    vouched: BTreeSet<IdHash>,
     /// How many pending ids each has that have no order.
     cancellations: BTreeMap<Option<Caller>, usize>,
 }
@@ -47,6 +50,10 @@ impl Callers {
     pub fn holds(&self, key: IdHash) -> bool {
         self.held.contains(&key)
     }
+
+    pub fn forget_partners_word(&mut self) {
+        self.unchecked.extend(std::mem::take(&mut self.vouched));
+    }
 }
 
 impl<R: Rows> Engine<R> {
@@ -66,17 +73,35 @@ impl<R: Rows> Engine<R> {
         self.callers.unchecked = self.open_in_order();
     }
 
-    /// The orders that wait for the partner's word on their tokens.
+    /// The orders that wait for the partner's word on their tokens, or go on only by it.
     pub fn held_orders(&mut self) -> BTreeSet<IdHash> {
         self.follow_callers();
-        self.callers
-            .held
-            .retain(|key| self.open.get(key).is_some_and(|it| it.task.verdict.is_none()));
-        self.callers.held.clone()
+        let Callers { held, vouched, .. } = &mut self.callers;
+        let is_undecided = |key: &_| self.open.get(key).is_some_and(|it| it.task.verdict.is_none());
+        held.retain(is_undecided);
+        vouched.retain(is_undecided);
+        held.union(vouched).copied().collect()
     }
 
-    /// Call it once the partner has been asked about an order that was held by then.
+    /// The partner has just said that its file has a good token of this order. That counts until
+    /// it is next asked, or this wallet takes over.
+    pub fn release_if_held(&mut self, key: IdHash) {
+        if self.callers.holds(key) {
+            self.callers.vouched.insert(key);
+            self.callers.unchecked.push(key);
+        }
+    }
+
+    /// The partner is cancelling the same order, and may die before that is saved.
+    pub fn cancel_with_partner(&mut self, key: IdHash) {
+        if self.open.contains_key(&key) {
+            self.cancel(key);
+        }
+    }
+
+    /// Call it if the partner has not vouched for an order that was held before it was asked.
     pub fn cancel_if_held(&mut self, key: IdHash) {
+        self.callers.unchecked.extend(self.callers.vouched.take(&key));
         self.follow_callers();
         if self.callers.held.remove(&key) && self.open.contains_key(&key) {
             self.cancel(key);
@@ -135,6 +160,8 @@ impl<R: Rows> Engine<R> {
         };
         let is_good =
             |token| may_pay(token, &order.from) || may_pay(token, &self.present(order.from));
-        task.senders.is_empty() || task.senders.iter().any(|it| it.judged_by.is_none_or(is_good))
+        task.senders.is_empty()
+            || self.callers.vouched.contains(&task.key)
+            || task.senders.iter().any(|it| it.judged_by.is_none_or(is_good))
     }
 }

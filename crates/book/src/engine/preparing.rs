@@ -109,6 +109,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn set_standing_by(&mut self, stands_by: bool) {
         if std::mem::replace(&mut self.stands_by, stands_by) != stands_by {
+            self.callers.forget_partners_word();
             self.prepare_again();
         }
     }

@@ -1,7 +1,7 @@
 //! Learning with which tokens the partner has had this wallet's pending orders. A caller that changes
 //! its token sends its orders again to only one of the two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use headwater_book::{IdHash, Sender, Task};
@@ -11,11 +11,21 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::sleep;
+use tracing::info;
 
 use super::{INTERVAL, PATIENCE};
 use crate::core::Wallet;
 use crate::state::ServiceState;
 use crate::{RemoteWallet, callers};
+
+/// What the partner says of an order that it has too.
+enum Word {
+    /// It has the order with these tokens, of which this wallet's file is the judge.
+    Tokens(Vec<Sender>),
+    /// One of these is only in its own file.
+    Vouched(Vec<Sender>),
+    Cancelled,
+}
 
 /// Ends when the core does.
 pub async fn learn(service: &ServiceState) -> Option<()> {
@@ -30,16 +40,15 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
             };
             (held, tasks, wallet.stands_by())
         };
-        let (held, mut tasks, stands_by) = service.core.inspect(look).await?;
+        let (mut held, mut tasks, stands_by) = service.core.inspect(look).await?;
         tasks.retain(|task| task.verdict.is_none() && !task.senders.is_empty());
         let mut has_answered = true;
         for tasks in tasks.chunks(callers::MAX_ASKED) {
             match ask(service, &service.partner()?, tasks).await {
-                Ok(found) => {
-                    let add = move |wallet: &mut Wallet| {
-                        found.iter().for_each(|(key, senders)| wallet.add_senders(*key, senders))
-                    };
-                    service.core.inspect(add).await?
+                Ok(words) => {
+                    let vouched = words.iter().filter(|(_, word)| matches!(word, Word::Vouched(_)));
+                    vouched.for_each(|(key, _)| _ = held.remove(key));
+                    service.core.inspect(move |wallet| follow(wallet, words)).await?
                 }
                 Err(error) => {
                     // Release 0.8.0 keeps no tokens with its orders.
@@ -57,30 +66,48 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
     }
 }
 
+fn follow(wallet: &mut Wallet, words: Vec<(IdHash, Word)>) {
+    for (key, word) in words {
+        match word {
+            Word::Tokens(senders) => wallet.add_senders(key, &senders),
+            Word::Vouched(senders) => {
+                wallet.add_senders(key, &senders);
+                wallet.release_if_held(key);
+            }
+            Word::Cancelled => wallet.cancel_with_partner(key),
+        }
+    }
+}
+
 async fn ask(
     service: &ServiceState,
     partner: &RemoteWallet,
     tasks: &[Task],
-) -> Result<Vec<(IdHash, Vec<Sender>)>> {
+) -> Result<Vec<(IdHash, Word)>> {
     #[derive(Deserialize)]
     struct Reply {
         tokens: BTreeMap<String, Vec<Hash>>,
+        cancelled: BTreeSet<String>,
     }
     let orders = BTreeMap::from_iter(tasks.iter().map(|task| (&task.id, callers::digest(task))));
     let asking = partner.request(Method::POST, callers::PATH).json(&json!({ "orders": orders }));
-    let Reply { tokens } = partner.send(asking.timeout(PATIENCE)).await?;
-    let listed = service.access.tokens_in_file().into_iter().map(|token| token.to_bytes());
-    let listed = BTreeMap::from_iter(listed.map(|token| (callers::alias(token), token)));
-    let senders = |task: &Task| {
-        let sender = |alias: &Hash| match listed.get(alias) {
-            Some(token) => Sender::listed(*token),
-            None => {
-                let mut known = task.senders.iter().map(|sender| sender.token);
-                let token = known.find(|token| callers::alias(*token) == *alias).unwrap_or(alias.0);
-                Sender { token, judged_by: None }
-            }
-        };
-        Some((task.key, tokens.get(&task.id)?.iter().map(sender).collect()))
+    let Reply { tokens, cancelled } = partner.send(asking.timeout(PATIENCE)).await?;
+    if !cancelled.is_empty() {
+        info!(
+            count = cancelled.len(),
+            "the partner is cancelling orders that are pending here too"
+        );
+    }
+    let word = |task: &Task| {
+        if cancelled.contains(&task.id) {
+            return Some((task.key, Word::Cancelled));
+        }
+        let named = tokens.get(&task.id)?;
+        let senders = named.iter().map(|it| callers::of_partners_word(&service.access, task, it));
+        match named.iter().any(|it| callers::is_only_partners(&service.access, task, it)) {
+            true => Some((task.key, Word::Vouched(senders.collect()))),
+            false => Some((task.key, Word::Tokens(senders.collect()))),
+        }
     };
-    Ok(tasks.iter().filter_map(senders).collect())
+    Ok(tasks.iter().filter_map(word).collect())
 }

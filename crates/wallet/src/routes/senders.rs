@@ -33,12 +33,15 @@ async fn tokens(State(service): Shared, body: Body) -> Result<Json<Value>> {
     }
     let access = service.access.clone();
     let look = move |wallet: &mut Wallet| {
-        let tokens = orders.into_iter().filter_map(|(id, digest)| {
-            let task = wallet.open_task(IdHash::of(&id))?;
-            let is_it = callers::digest(&task) == digest && task.verdict != Some(Unpaid::Cancelled);
-            is_it.then(|| (id, callers::vouched_for(&access, &task)))
-        });
-        BTreeMap::from_iter(tokens)
+        let (mut tokens, mut cancelled) = (BTreeMap::new(), Vec::new());
+        for (id, digest) in orders {
+            match wallet.open_task(IdHash::of(&id)).filter(|it| callers::digest(it) == digest) {
+                Some(task) if task.verdict == Some(Unpaid::Cancelled) => cancelled.push(id),
+                Some(task) => _ = tokens.insert(id, callers::vouched_for(&access, &task)),
+                None => {}
+            }
+        }
+        json!({ "tokens": tokens, "cancelled": cancelled })
     };
-    Ok(Json(json!({ "tokens": service.inspect(look).await? })))
+    Ok(Json(service.inspect(look).await?))
 }

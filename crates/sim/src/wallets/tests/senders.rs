@@ -35,3 +35,34 @@ fn it_is_cancelled_although_the_partner_still_lists_that_token() {
     let story = |seed| ending(seed, Sender { token: OLD, judged_by: None });
     assert_needs("wallet-pays-a-held-order", Promise::W2, story, has_ended(Unpaid::Cancelled));
 }
+
+#[test]
+fn the_partners_word_counts_only_if_it_is_given_while_this_wallet_pays() {
+    for is_repeated in [false, true] {
+        let story = |seed| {
+            let (mut world, key) = (World::scripted(seed, true)?, IdHash::of("rent"));
+            world.serve(0)?;
+            world.engine(0).judge_callers_by(|_, _| false, true);
+            world.invoice("rent", 5);
+            world.invoices.all.get_mut("rent").unwrap().is_cancelled = !is_repeated;
+            let senders = vec![Sender::listed(OLD)];
+            let _ = world.send_twice(0, Request { senders, ..world.order_for(0, "rent", MAIN) })?;
+            world.tell(0, Event::StandBy)?;
+            world.engine(0).release_if_held(key);
+            world.wait(1)?;
+            world.tell(0, Event::TakeOver)?;
+            world.wait(3)?;
+            require!(W2, is_pending(&world.look(0, "rent")?), "it goes by an old word");
+            match is_repeated {
+                true => world.engine(0).release_if_held(key),
+                false => world.engine(0).cancel_if_held(key),
+            }
+            world.wait(3)?;
+            world.look(0, "rent")
+        };
+        for reply in (0..SEEDS).map(|seed| story(seed).unwrap()) {
+            let ends = [is_saved(&reply), has_ended(Unpaid::Cancelled)(&reply)];
+            assert_eq!(ends, [is_repeated, !is_repeated]);
+        }
+    }
+}
