@@ -8,6 +8,9 @@ use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::{Address, HeadId};
 
 use crate::cursors::{read_ended, tag, unreadable, write_ended};
+use crate::failures::{Failures, Mark, NO_FAILURES};
+
+const MAX_MARKS: usize = 8;
 
 pub struct Reader {
     pub place: Place,
@@ -15,21 +18,59 @@ pub struct Reader {
     pub start: u64,
     /// Empty until it has had a page.
     tags: BTreeSet<u32>,
+    /// What it has had of each journal's [`Failures`], the latest first.
+    marks: Vec<Mark>,
 }
 
 impl Reader {
     pub fn read(text: &str, head: HeadId) -> Result<Self, ApiError> {
+        let mut pieces = text.split("-x");
+        let text = pieces.next().unwrap_or_default();
+        let marks: Result<_, _> = pieces.map(|it| Mark::from_str_radix(it, 16)).collect();
         let mut parts = text.split('-');
         let place = read_ended(parts.next().unwrap_or_default(), head)?;
         let start = parts.next().map_or(Ok(text.parse().unwrap_or(0)), str::parse);
         let tags: Result<_, _> = parts.map(|it| u32::from_str_radix(it, 16)).collect();
-        let (Ok(start), Ok(tags)) = (start, tags) else { return Err(unreadable()) };
-        Ok(Self { place, start, tags })
+        let (Ok(start), Ok(tags), Ok(marks)) = (start, tags, marks) else {
+            return Err(unreadable());
+        };
+        Ok(Self { place, start, tags, marks })
     }
 
     pub fn write(&self, head: HeadId) -> String {
         let tags: String = self.tags.iter().map(|tag| format!("-{tag:x}")).collect();
-        format!("{}-{}{tags}", write_ended(self.place, head), self.start)
+        let marks: String = self.marks.iter().map(|mark| format!("-x{mark:x}")).collect();
+        format!("{}-{}{tags}{marks}", write_ended(self.place, head), self.start)
+    }
+
+    /// Finds its place among this journal's failures. Fails the first time that it comes from another's,
+    /// as it may get ids twice from then on.
+    pub fn find_place(&mut self, failures: &Failures, head: HeadId) -> Result<(), ApiError> {
+        let Some(start) = failures.start().filter(|_| !self.marks.is_empty()) else {
+            return Ok(());
+        };
+        let known = self.marks.iter().filter_map(|mark| failures.place_after(*mark)).max();
+        self.place = known.unwrap_or(start);
+        if known.is_some() {
+            return Ok(());
+        }
+        self.marks.insert(0, NO_FAILURES);
+        let again = self.write(head);
+        let message = format!(
+            "that cursor is from a wallet that has failed other ids since the settlement: go on \
+             with from={again}, and take each id only once"
+        );
+        Err(ApiError::new(ErrorCode::Conflict, message).resuming_from(again))
+    }
+
+    /// It has had all before `next`.
+    pub fn advance(&mut self, next: Place, failures: &Failures) {
+        if let Some(mark) = failures.mark_before(next) {
+            self.marks.retain(|it| Some(*it) != failures.mark_before(self.place));
+            self.marks.insert(0, mark);
+            self.marks.truncate(MAX_MARKS);
+        }
+        self.place = next;
     }
 
     /// Takes on the wallet's addresses, each with the first snapshot in which it ended an id. Fails if
@@ -39,7 +80,7 @@ impl Reader {
         let first = sources.iter().filter(|it| is_unmet(&it.0)).filter_map(|it| it.1).min();
         let first = first.map(|it| Place { snapshot: it.max(self.start), key: IdHash([0; 16]) });
         if let Some(place) = first.filter(|it| *it < self.place) {
-            let again = Self { place, ..self }.write(head);
+            let again = Self { place, marks: Vec::new(), ..self }.write(head);
             let message = format!(
                 "that cursor went past ids of an address that the wallet did not list then: read \
                  again with from={again}, and take each id only once"

@@ -15,6 +15,7 @@ mod cursors;
 mod doubled;
 mod earlier_heads;
 mod ended;
+mod failures;
 mod former_offers;
 mod incoming;
 mod init;

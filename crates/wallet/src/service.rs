@@ -158,6 +158,7 @@ impl Service {
                 started: tokio::time::Instant::now(),
                 term: 0.into(),
                 balances: Default::default(),
+                failures: Default::default(),
             });
             let router = router(server.access(), service.clone());
             let verifier = &service.core.members.verifier;

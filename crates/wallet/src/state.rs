@@ -28,6 +28,7 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
+    pub failures: std::sync::Arc<parking_lot::Mutex<crate::failures::Failures>>,
     pub readers: crate::readers::Readers,
     pub plain_cursors: crate::plain_cursors::PlainCursors,
     pub sub_accounts: SubAccounts,

@@ -187,6 +187,36 @@ async fn a_reader_of_the_list_sees_each_id_that_fails_after_the_settlement() {
 }
 
 #[tokio::test]
+async fn a_reader_that_goes_to_and_fro_between_two_wallets_sees_what_each_has_failed() {
+    let firm = Firm::start(FUNDS).await;
+    firm.pay("paid", 1).await;
+    let other = firm.serve("other", &firm.config, |home| _ = run(home, "wallet init")).await;
+    other.pay("paid", 1).await;
+    firm.end().await;
+    let wallets = [&*firm, &other];
+    for (wallet, ids) in wallets.into_iter().zip([["a", "both", "b"], ["c", "both", "d"]]) {
+        wallet.status_when(|it| it["condition"] == "settled").await;
+        for id in ids {
+            assert_eq!(wallet.pay_old(id, 1).await["code"], "head_settled");
+        }
+    }
+    let (mut from, mut seen) = (json!("0"), Vec::new());
+    for wallet in wallets.into_iter().cycle().take(16) {
+        let path = format!("/v1/payments?limit=1&from={}", text(&from));
+        let mut page = wallet.call(Method::GET, &path, &Value::Null).await;
+        if let Some(payments) = page["payments"].as_array() {
+            seen.extend(payments.iter().map(|it| text(&it["id"]).to_owned()));
+            from = page["next"].take();
+        } else {
+            seen.push(text(&page["error"]["code"]).into());
+            from = page["error"]["resume_from"].take();
+        }
+    }
+    seen.sort();
+    assert_eq!(seen, ["a", "b", "both", "both", "c", "conflict", "d", "paid"]);
+}
+
+#[tokio::test]
 async fn a_withdrawal_becomes_final_in_a_stall() {
     let firm = Firm::start(FUNDS).await;
     let (order, path) = (json!({ "id": "out", "amount": "7" }), "/v1/withdrawals?wait_ms=50");

@@ -43,6 +43,12 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    /// From there on, [`Self::list`] has only what this journal has failed.
+    pub fn first_place_after_settlement(&self) -> Option<Place> {
+        let last = self.settled().filter(|_| self.has_ended())?;
+        Some(Place { snapshot: last + 1, ..Place::FIRST })
+    }
+
     pub(super) fn next_place(&self) -> u64 {
         self.memory.last_place.max(self.read_through() + 1) + 1
     }

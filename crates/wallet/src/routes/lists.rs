@@ -99,11 +99,16 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         return Err(Asked::read_again(reader.start).into());
     }
     let is_read = service.read_book(READ_PATIENCE).await?;
-    let first = reader.place;
-    let look = service
-        .inspect(move |it| (it.list(first, limit), it.list_sources(first), it.gap_in_list(first)));
-    let (found, sources, gap) = look.await?;
-    let mut found = found.map_err(unreadable)?;
+    let failures = service.failures.clone();
+    let look = service.inspect(move |wallet| -> Result<_> {
+        let mut failures = failures.lock();
+        failures.catch_up(wallet).map_err(unreadable)?;
+        reader.find_place(&failures, head)?;
+        let first = reader.place;
+        let found = wallet.list(first, limit).map_err(unreadable)?;
+        Ok((reader, found, wallet.list_sources(first), wallet.gap_in_list(first)))
+    });
+    let (mut reader, mut found, sources, gap) = look.await??;
     let is_listed = sources.is_some();
     if let Some(sources) = sources {
         reader = reader.meet(&sources, head)?;
@@ -121,7 +126,9 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         }
     }
     let caught_up = gap.is_none() && is_read && found.len() < limit;
-    reader.place = found.last().map_or(first, |(last, ..)| last.next());
+    if let Some((last, ..)) = found.last() {
+        reader.advance(last.next(), &service.failures.lock());
+    }
     let payments: Vec<_> = found
         .into_iter()
         .filter(|it| it.2.order.as_ref().is_none_or(|it| shows(lens, it)))
