@@ -612,7 +612,7 @@ components:
       required: [payments]
       properties:
         whole: { type: boolean, default: false, description: "Take no id unless the accounts cover all the new orders. A refusal is then one error, such as `insufficient_funds`." }
-        rest: { type: string, enum: [open, failed], description: "For a partner, with `whole`: this is what is left of a batch that it had taken. Every id is taken. All fail if what other batches leave does not cover it, or with `failed`." }
+        rest: { type: string, enum: [open, begun, failed], description: "For a partner, with `whole`: this is what is left of a batch that it had taken. Every id is taken. All fail if what other batches leave does not cover it, or with `failed`. With `begun`, it goes before batches that have no saved order." }
         payments: { type: array, maxItems: 10000, items: { oneOf: [{ $ref: "#/components/schemas/Order" }, { $ref: "#/components/schemas/Decision" }] } }
     BatchReport:
       type: object

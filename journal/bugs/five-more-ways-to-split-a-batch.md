@@ -13,6 +13,6 @@
 **Options and wrong guesses.** We first checked a `rest` at intake like any batch. That put a half-paid batch behind the partner's single orders, and the order of claims made it needless. Only the partner could be allowed `rest`, but no wallet knows which of its tokens is the partner's.
 For the fourth, a new reason in the note would be a gap to a wallet of 0.8.0. Failing any batch that has a failed id was tried earlier, and burnt covered batches. Counting the failed ids' amounts does not survive a deposit.
 
-**Cost.** A batch waits up to 60 s if one of its dates is that far ahead. The journal has one more row for each id that fails in a batch. Which batches are begun is not stored, so after a restart it may go by age.
+**Cost.** A batch waits up to 60 s if one of its dates is that far ahead. The journal has one more row for each id that fails in a batch. Which batches are begun [was not stored at first](a-begun-batch-lost-its-rank.md).
 
 **Tests.** The simulator's `wholes.rs`, with a mutant for each rule.

@@ -38,6 +38,7 @@ impl Item for Task {
                 is_funded,
                 // That release did not note which batch it was.
                 batch: bool::then_some(is_funded, BatchId::default()),
+                is_begun: false,
                 is_bulk,
                 token: None,
                 senders: Vec::new(),
@@ -143,6 +144,7 @@ mod tests {
                 valid_until,
                 is_funded,
                 batch: None,
+                is_begun: false,
                 is_bulk,
                 token: None,
                 senders: Vec::new(),

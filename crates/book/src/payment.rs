@@ -61,6 +61,8 @@ pub struct Task {
     pub is_funded: bool,
     /// The same for all that came in one whole batch.
     pub batch: Option<BatchId>,
+    /// An order of that batch is saved, whose own task may be gone from the order log.
+    pub is_begun: bool,
     /// See [`crate::Request::is_bulk`].
     pub is_bulk: bool,
     /// See [`crate::Request::token`].

@@ -58,6 +58,8 @@ impl Request {
 pub enum Rest {
     /// All of it is paid if it is still covered, and else all of it fails.
     Open,
+    /// The same, and one of the batch's orders is saved.
+    Begun,
     /// One of the batch's orders has had too little.
     Failed,
 }

@@ -213,6 +213,7 @@ impl Task {
             valid_until,
             is_funded,
             batch: None,
+            is_begun: false,
             is_bulk,
             token: None,
             senders: Vec::new(),

@@ -30,7 +30,7 @@ pub struct Batch {
 
 impl<R: Rows> Engine<R> {
     /// Its outcome comes in [`Effects::batches`], with `ticket`. A `rest` is taken whatever the
-    /// addresses have, as its ids are pending already. It gets only what earlier batches leave.
+    /// addresses have, as its ids are pending already. It then stands in line for money like any batch.
     pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>, rest: Option<Rest>) {
         let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
         self.batches.push(Batch {
@@ -74,7 +74,8 @@ impl<R: Rows> Engine<R> {
         if batch.read.is_some_and(|it| !self.has_read_all(it.0)) {
             return Ok(None);
         }
-        let (mut tasks, mut is_begun, mut rest) = (Vec::new(), false, batch.rest);
+        let (mut tasks, mut rest) = (Vec::new(), batch.rest);
+        let mut is_begun = rest == Some(Rest::Begun);
         for request in &batch.requests {
             let key = IdHash::of(&request.id);
             // Another wallet has begun to fail it.
@@ -112,7 +113,7 @@ impl<R: Rows> Engine<R> {
             let verdict =
                 task.verdict.or((rest == Some(Rest::Failed)).then_some(Unpaid::TooLittle));
             let batch = Some(BatchId { name: batch.name, due_ms });
-            new.push(Task { is_funded: true, batch, verdict, ..task });
+            new.push(Task { is_funded: true, batch, is_begun, verdict, ..task });
         }
         if !new.is_empty() && self.standing() != Standing::Current {
             return Ok(Some(Err(self.refusal_to_wait())));

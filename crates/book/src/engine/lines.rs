@@ -150,6 +150,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn keep(&mut self, task: Task, was_signed: bool) {
         self.tokens.note_task(&task);
         self.callers.note_task(&task);
+        self.wholes.note_task(&task);
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
         let line = self.line_for(&task, false);

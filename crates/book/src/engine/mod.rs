@@ -209,6 +209,7 @@ impl<R: Rows> Engine<R> {
     pub fn save(&mut self) -> io::Result<Vec<Task>> {
         self.saved_sum = !self.cache.sum();
         self.write(true)?;
+        self.open.values_mut().for_each(|it| it.task.is_begun = self.wholes.is_begun(&it.task));
         Ok(self.open_in_order().into_iter().map(|key| self.open[&key].task.clone()).collect())
     }
 

@@ -95,7 +95,8 @@ impl<R: Rows> Engine<R> {
         let task = &self.open.get(&key)?.task;
         let is_void = task.order.as_ref().is_some_and(|it| it.is_void_at(self.present(it.from)));
         let verdict = task.verdict.or(is_void.then_some(Unpaid::Cancelled));
-        Some(Task { order: self.report_open(key).order, verdict, ..task.clone() })
+        let is_begun = self.wholes.is_begun(task);
+        Some(Task { order: self.report_open(key).order, verdict, is_begun, ..task.clone() })
     }
 
     /// The oldest pending ids whose order `counts`. None while some of them may have ended.

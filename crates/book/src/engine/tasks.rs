@@ -162,6 +162,7 @@ impl<R: Rows> Engine<R> {
             valid_until: request.valid_until.into_iter().chain(lapse).min(),
             is_funded: false,
             batch: None,
+            is_begun: false,
             is_bulk: request.is_bulk,
             token: request.token,
             senders: request.senders.clone(),

@@ -75,6 +75,17 @@ impl Wholes {
         }
     }
 
+    pub fn note_task(&mut self, task: &Task) {
+        if task.is_begun && !mutant("wallet-forgets-a-begun-batch") {
+            self.note_progress(task, Begun::Saved);
+        }
+    }
+
+    pub fn is_begun(&self, task: &Task) -> bool {
+        let rank = task.batch.and_then(|batch| self.ranks.get(&batch));
+        task.is_begun || rank.is_some_and(|rank| rank.0 == Begun::Saved)
+    }
+
     /// The batches with no finding whose fate bears on this one's, and then itself, by rank.
     fn in_line_for_money(
         &self,

@@ -154,6 +154,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
         valid_until: None,
         is_funded: false,
         batch: None,
+        is_begun: false,
         is_bulk: false,
         token: None,
         senders: Vec::new(),

@@ -258,6 +258,7 @@ impl World {
                         valid_until,
                         is_funded,
                         batch: None,
+                        is_begun: false,
                         is_bulk,
                         token: None,
                         senders: Vec::new(),

@@ -98,6 +98,7 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
         valid_until: None,
         is_funded: false,
         batch: None,
+        is_begun: false,
         is_bulk: false,
         token: None,
         senders: Vec::new(),

@@ -21,6 +21,7 @@ pub fn task(id: &str) -> Task {
         valid_until: None,
         is_funded: false,
         batch: None,
+        is_begun: false,
         is_bulk: false,
         token: None,
         senders: Vec::new(),

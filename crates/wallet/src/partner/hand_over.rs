@@ -175,7 +175,11 @@ fn request(
                 Some(row)
             };
             let has_failed = tasks.iter().any(|it| it.verdict == Some(Unpaid::TooLittle));
-            let rest = if has_failed { Rest::Failed } else { Rest::Open };
+            let rest = match tasks.iter().any(|it| it.is_begun) {
+                _ if has_failed => Rest::Failed,
+                true => Rest::Begun,
+                false => Rest::Open,
+            };
             let payments = tasks.iter().map(row).collect::<Option<Vec<_>>>()?;
             let body = json!({ "whole": true, "rest": rest, "payments": payments });
             partner.request(Method::POST, "/v1/batches").json(&body).timeout(BATCH_TIMEOUT)

@@ -38,12 +38,12 @@ fn all_of_a_batch_fails_whose_money_has_gone_at_its_wallet_or_at_the_partner() {
             }
             last_wage(&mut world, wallet)
         };
-        let has_failed = has_ended(Unpaid::TooLittle);
-        match wallet {
-            0 => assert_needs("wallet-pays-part-of-a-batch", Promise::W2, story, has_failed),
-            // The partner checks twice: when it takes the rest, and before it pays.
-            _ => (0..SEEDS).for_each(|seed| assert!(has_failed(&story(seed).unwrap()))),
-        }
+        assert_needs(
+            "wallet-pays-part-of-a-batch",
+            Promise::W2,
+            story,
+            has_ended(Unpaid::TooLittle),
+        );
     }
 }
 
@@ -284,6 +284,62 @@ fn a_begun_batch_keeps_its_money_from_an_older_one() {
         Ok(reply)
     };
     assert_needs("wallet-prefers-no-begun-batch", Promise::W2, story, is_saved);
+}
+
+/// `middle` has the first wage and the rent paid, and leaves wallet 0 with the other wage. The money
+/// then covers that, or an older batch.
+fn assert_stays_begun(middle: impl Fn(&mut World) -> Verdict) {
+    let story = |seed| {
+        let mut world = crowded(seed)?;
+        world.invoice("bonus", 300);
+        world.invoices.all.get_mut("bonus").unwrap().created_at_ms = Some(world.wall_ms() + 40_000);
+        world.request_whole(0, vec![world.order_for(0, "bonus", MAIN)])?;
+        world.wait(6)?;
+        world.invoice("rent", 200);
+        world.invoice(WAGES[0], 300);
+        make_withdrawal(&mut world, WAGES[1], 300, false);
+        middle(&mut world)?;
+        world.wait(10)?;
+        assert!(["rent", WAGES[0]].iter().all(|id| world.invoices.all[*id].paid.is_some()));
+        world.pays_out = true;
+        world.wait(60)?;
+        require!(W2, world.invoices.all[WAGES[1]].paid.is_some(), "it is half paid");
+        world.look(0, "bonus")
+    };
+    assert_needs("wallet-forgets-a-begun-batch", Promise::W2, story, has_ended(Unpaid::TooLittle));
+}
+
+#[test]
+fn a_batch_stays_begun_through_a_restart_with_a_shortened_log() {
+    assert_stays_begun(|world| {
+        world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+        world.wait(8)?;
+        let tasks = world.engine(0).save().unwrap();
+        world.wallets[0].engine = None;
+        world.wallets[0].disk.0.borrow_mut().orders = order_log::commit(world.head.id, 0, &tasks);
+        let _ = world.pay(1, "rent", MAIN)?;
+        world.serve(0)
+    });
+}
+
+#[test]
+fn a_batch_stays_begun_when_it_is_sent_to_another_wallet() {
+    assert_stays_begun(|world| {
+        world.invoices.all.get_mut(WAGES[1]).unwrap().created_at_ms =
+            Some(world.wall_ms() + 20_000);
+        let _ = world.pay(1, WAGES[0], MAIN)?;
+        world.request_whole(0, WAGES.map(|id| world.order_for(0, id, MAIN)).into())?;
+        world.wait(2)?;
+        world.pay(1, "rent", MAIN).map(drop)
+    });
+}
+
+#[test]
+fn a_batch_stays_begun_when_it_is_handed_over() {
+    assert_stays_begun(|world| {
+        [WAGES[0], "rent"].into_iter().try_for_each(|id| world.pay(1, id, MAIN).map(drop))?;
+        world.hand_over(0, vec![world.order_for(0, WAGES[1], MAIN)], Some(Rest::Begun))
+    });
 }
 
 #[test]
