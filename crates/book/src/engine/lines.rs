@@ -8,6 +8,7 @@ use headwater_mutants::mutant;
 
 use super::Engine;
 use super::offers::OfferWord;
+use super::rota::Rota;
 use crate::purse::Purse;
 use crate::*;
 
@@ -48,6 +49,8 @@ impl Line {
 pub struct Open {
     pub task: Task,
     pub arrival: u64,
+    /// A withdrawal's, in the [`Rota`].
+    pub turn: u64,
     pub line: Line,
     /// Its order's, at the account's present address.
     pub pocket: Option<Pocket>,
@@ -92,9 +95,11 @@ pub struct Lines {
     pub early: BTreeMap<(u64, u64), IdHash>,
     /// Those of any line that a new height can expire, by `valid_until` and arrival.
     pub deadlines: BTreeMap<(u64, u64), IdHash>,
+    pub rota: Rota,
+    /// By turn and arrival.
+    pub withdrawals: BTreeMap<(u64, u64), IdHash>,
     /// These are by arrival.
     pub verdicts: BTreeMap<u64, IdHash>,
-    pub withdrawals: BTreeMap<u64, IdHash>,
     pub lists: BTreeMap<(Pocket, u64), IdHash>,
     /// Lists that are not full go by then at the latest.
     pub lists_due_ms: u64,
@@ -152,11 +157,13 @@ impl<R: Rows> Engine<R> {
         self.callers.note_task(&task);
         self.wholes.note_task(&task);
         self.lines.arrivals += 1;
-        let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
+        let new = (self.lines.arrivals, self.lines.rota.next_turn(&task));
+        let (arrival, turn) = self.forget(task.key).map_or(new, |open| (open.arrival, open.turn));
         let line = self.line_for(&task, false);
         self.enter(Box::new(Open {
             task,
             arrival,
+            turn,
             line,
             pocket: None,
             is_offer_seen: false,
@@ -220,9 +227,10 @@ impl<R: Rows> Engine<R> {
                 None => line.remove(&place),
             };
         }
-        let Open { task, arrival, line, pocket, seems_expired, .. } = open;
+        let Open { task, arrival, turn, line, pocket, seems_expired, .. } = open;
         self.tokens.count(task, is_in);
         self.callers.count(task, is_in);
+        self.lines.rota.count(task, *turn, is_in);
         let key = is_in.then_some(task.key);
         let is_dealt_with = line.is_signed() || (*seems_expired && open.is_resting());
         if let Some(last) = task.valid_until.filter(|_| task.verdict.is_none() && !is_dealt_with) {
@@ -234,7 +242,7 @@ impl<R: Rows> Engine<R> {
             }
             Line::Batch => set(&mut self.lines.early, (task.due_ms().unwrap_or(0), *arrival), key),
             Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
-            Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
+            Line::Withdrawals => set(&mut self.lines.withdrawals, (*turn, *arrival), key),
             Line::List(_) => {
                 set(&mut self.lines.lists, (pocket.expect("only orders are listed"), *arrival), key)
             }

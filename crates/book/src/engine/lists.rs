@@ -1,4 +1,4 @@
-//! Giving the head's few places for unpaid withdrawals to those that came first. Bulk ones are
+//! Giving the head's few places for unpaid withdrawals to those whose turn it is. Bulk ones are
 //! gathered into lists, each of which takes one place.
 //!
 //! The ledger hears of withdrawals once a block, so waiting for the next one costs a list little.
@@ -20,9 +20,11 @@ use crate::*;
 const LONGEST_WAIT_MS: u64 = 30_000;
 
 type ForOnePlace = (Pocket, Vec<IdHash>);
+/// A turn in the rota, and an arrival.
+type Rank = (u64, u64);
 
 impl<R: Rows> Engine<R> {
-    /// The head takes the first ones that it has places for, so they are signed in order of arrival.
+    /// The head takes the first ones that it has places for, so they are signed in turn.
     pub(super) fn link_withdrawals(&mut self) {
         let is_overdue = self.now_ms >= self.lines.lists_due_ms;
         let mut line = self.withdrawals_that_are_due(is_overdue);
@@ -42,11 +44,10 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    fn withdrawals_that_are_due(&self, is_overdue: bool) -> BTreeMap<u64, ForOnePlace> {
+    fn withdrawals_that_are_due(&self, is_overdue: bool) -> BTreeMap<Rank, ForOnePlace> {
         let (room, mut from) = (self.withdrawal_room(), Unbounded);
-        let single = |(arrival, key): (&u64, &IdHash)| {
-            Some((*arrival, (self.open[key].pocket?, vec![*key])))
-        };
+        let single =
+            |(rank, key): (&Rank, &IdHash)| Some((*rank, (self.open[key].pocket?, vec![*key])));
         let mut line: BTreeMap<_, _> =
             self.lines.withdrawals.iter().take(room).filter_map(single).collect();
         while room > 0
@@ -58,15 +59,15 @@ impl<R: Rows> Engine<R> {
         line
     }
 
-    /// The pocket's next list, with the arrival of its first order.
-    fn list_if_due(&self, pocket: Pocket, is_overdue: bool) -> Option<(u64, ForOnePlace)> {
+    /// The pocket's next list, with the rank of its first order.
+    fn list_if_due(&self, pocket: Pocket, is_overdue: bool) -> Option<(Rank, ForOnePlace)> {
         let waiting = self.lines.lists.range((pocket, 0)..=(pocket, u64::MAX));
         let keys: Vec<_> = waiting.map(|it| *it.1).take(MAX_LISTED).collect();
         let first = &self.open[keys.first()?];
         let has_waited = first.line != Line::List(self.height()) || first.was_signed;
         let is_due = keys.len() == MAX_LISTED || has_waited || is_overdue || self.is_command;
-        let arrival = first.arrival + (u64::from(mutant("wallet-lets-lists-go-last")) << 63);
-        is_due.then_some((arrival, (pocket, keys)))
+        let turn = first.turn + (u64::from(mutant("wallet-lets-lists-go-last")) << 63);
+        is_due.then_some(((turn, first.arrival), (pocket, keys)))
     }
 
     /// Takes each of these out of the line. False if they stay, as merges must be saved first.

@@ -21,6 +21,7 @@ mod preparing;
 mod reading;
 mod reports;
 mod rivals;
+mod rota;
 mod settlements;
 mod signing;
 mod splits;

@@ -339,11 +339,14 @@ impl<R: Rows> Engine<R> {
     pub(super) fn end(&mut self, key: IdHash, record: Record) -> io::Result<()> {
         let mut record = self.cache.joined(key, record)?;
         self.memory.told_early.remove(&key);
-        let Some(task) = self.forget(key).map(|it| it.task) else {
+        let Some((task, turn)) = self.forget(key).map(|it| (it.task, it.turn)) else {
             self.follow_payout(&record);
             return self.cache.set(key, &record);
         };
         self.wholes.note_ending(&task, &record);
+        if record.is_paid() {
+            self.lines.rota.note_paid(turn);
+        }
         // The book has no order for such an id, and a resend must still match the one taken here.
         if !record.is_paid() && record.order.is_none() {
             record.order = task.order.clone();

@@ -53,6 +53,33 @@ fn a_list_gets_its_place_before_withdrawals_that_came_later() {
 }
 
 #[test]
+fn one_addresss_backlog_of_withdrawals_holds_up_no_other_address() {
+    for is_bulk in [false, true] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.serve(0)?;
+            world.fill_the_unpaid_list()?;
+            for id in (0..30).map(|it| format!("backlog-{it}")) {
+                world.withdrawal(&id, 1);
+                let _ = world.send(0, &id, SIDE)?;
+            }
+            world.withdrawal("own", 1).is_bulk = is_bulk;
+            let _ = world.send(0, "own", MAIN)?;
+            world.wait(31)?;
+            // The member has six of the backlog already, which it has called pending.
+            for _ in 0..9 {
+                world.head.pay_out_below(world.head.paid_out + 1);
+                world.wait(5)?;
+            }
+            let reply = world.look(0, "own")?;
+            require!(W3, !is_pending(&reply), "the backlog has taken every place");
+            Ok(reply)
+        };
+        assert_needs("wallet-withdraws-by-arrival", Promise::W3, story, is_saved);
+    }
+}
+
+#[test]
 fn the_record_of_an_account_that_waits_for_a_key_is_read_out_of_turn() {
     let has_seen_it = || {
         let mut world = World::scripted(0, true)?;
