@@ -18,12 +18,12 @@ use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
 use crate::archives::Archived;
+use crate::caught::Caught;
 use crate::config::Remotes;
 use crate::journal::{Contents, Seal, Store};
 use crate::link::{self, LinkState};
-use crate::questions::{Caught, Members};
+use crate::questions::Members;
 use crate::report::{LONG_READ, explain_bar, explain_correction};
-use crate::verifier::lie;
 use crate::{Time, Verifier};
 use writers::{ForCache, ForOrders, Replies, Word};
 
@@ -299,16 +299,8 @@ fn report(notice: Notice, outlets: &Outlets) {
             %link, snapshot,
             "this link adopts ids that cannot be read here. If a thief wrote it, list it under `disowned`"
         ),
-        Notice::FalseLinks => {
-            let lie = lie("its links of the wallet's book form no chain");
-            outlets.caught.send_replace(Some(Caught { member: None, lie }));
-        }
-        Notice::DisputedListing => {
-            let lie = lie(
-                "it refuses entries or an offer that another member lists, so one of the two lies",
-            );
-            outlets.caught.send_replace(Some(Caught { member: None, lie }));
-        }
+        Notice::FalseLinks => _ = outlets.caught.send_replace(Some(Caught::BrokenChain)),
+        Notice::DisputedListing => _ = outlets.caught.send_replace(Some(Caught::DisputedListing)),
         Notice::Corrected(old) => error!("{}", explain_correction(&old)),
         Notice::Dropped { id } => {
             error!(id, "a pending order is given up, as history that is gone may have paid it")

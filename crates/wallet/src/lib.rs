@@ -7,6 +7,7 @@
 mod archives;
 mod arrival;
 mod callers;
+mod caught;
 mod claims;
 mod command;
 mod config;

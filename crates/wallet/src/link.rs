@@ -22,7 +22,6 @@ use tracing::{info, warn};
 
 use crate::core::Handle;
 use crate::mates::{Mate, first_to_do_better};
-use crate::questions::Caught;
 use crate::report::NEEDS_LEDGER;
 use crate::verifier::Lie;
 
@@ -223,10 +222,10 @@ async fn use_member(
     let catching = async {
         loop {
             caught.changed().await?;
-            if let Some(Caught { member, lie }) = caught.borrow().clone()
-                && member.is_none_or(|it| it == index)
-            {
-                return Err(lie.into());
+            let member_of = |node| core.members.node(node).member;
+            let is_only = (0..core.members.count()).all(|it| member_of(it) == member_of(index));
+            if let Some(why) = caught.borrow().clone().and_then(|it| it.against(index, is_only)) {
+                return Err(why);
             }
         }
     };

@@ -22,6 +22,7 @@ use tracing::error;
 
 use crate::Node;
 use crate::archives::{Archived, Reader};
+use crate::caught::Caught;
 use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
@@ -43,13 +44,6 @@ pub struct Members {
     /// The last lie, which makes the link leave its teller.
     pub(crate) caught: watch::Sender<Option<Caught>>,
     pub link: watch::Receiver<LinkState>,
-}
-
-#[derive(Clone)]
-pub struct Caught {
-    /// None for the one in use.
-    pub member: Option<usize>,
-    pub lie: Lie,
 }
 
 impl Members {
@@ -153,7 +147,7 @@ impl inquiry::Members for Members {
     }
 
     fn note_lie(&self, index: usize, lie: &Lie) {
-        self.caught.send_replace(Some(Caught { member: Some(index), lie: lie.clone() }));
+        self.caught.send_replace(Some(Caught::Lie(index, lie.clone())));
     }
 
     fn lack_in(error: &anyhow::Error) -> Option<Lack> {

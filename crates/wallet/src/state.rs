@@ -9,6 +9,7 @@ use headwater_http::{Pool, access::Access};
 
 use crate::RemoteWallet;
 use crate::core::Handle;
+use crate::failures::Failures;
 use crate::incoming::Account;
 use crate::link::LinkState;
 use crate::sub_accounts::SubAccounts;
@@ -28,7 +29,7 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
-    pub failures: std::sync::Arc<parking_lot::Mutex<crate::failures::Failures>>,
+    pub failures: Arc<parking_lot::Mutex<Failures>>,
     pub readers: crate::readers::Readers,
     pub plain_cursors: crate::plain_cursors::PlainCursors,
     pub sub_accounts: SubAccounts,
