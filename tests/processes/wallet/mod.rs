@@ -8,6 +8,7 @@ mod customers;
 mod dead_streams;
 mod deposits;
 mod desk;
+mod endless_orders;
 pub mod feeds;
 pub mod firm;
 mod former_ids;
