@@ -130,6 +130,11 @@ async fn is_any_saving(core: &Handle, nodes: Vec<Client>) -> bool {
     FuturesUnordered::from_iter(nodes.into_iter().map(ask)).any(std::future::ready).await
 }
 
+/// In a head that is saving, another member would take the transfer.
+fn is_members_own_refusal(answer: Answer) -> bool {
+    matches!(answer, Answer::Refused(Refusal::Stalled | Refusal::Amending))
+}
+
 async fn use_member(
     core: &Handle,
     (index, node, sound): (usize, &Client, &Notify),
@@ -160,7 +165,7 @@ async fn use_member(
                     frame = receiver.next() => {
                         let ServerFrame::Answers(mut answers) = frame? else { continue };
                         // Behind a balancer, the status may come from another node than these.
-                        let is_left_out = answers.iter().any(|it| it.1 == Answer::Refused(Refusal::Stalled));
+                        let is_left_out = answers.iter().any(|it| is_members_own_refusal(it.1));
                         ensure!(
                             !(is_left_out && is_saving() && began.elapsed() >= SHORTEST_TURN),
                             "the head is saving, but not through this connection"

@@ -25,6 +25,8 @@ pub enum Lie {
     DropsTransfers,
     /// It passes on only transfers that pay nothing.
     DropsPayments,
+    /// It refuses what is streamed to it, as a member does while it replaces its key.
+    IsAmending,
     /// Over HTTP, and passes nothing on.
     Answers(Answer),
     /// Its feeds and books lack these snapshots.
@@ -148,6 +150,7 @@ impl Liar {
                     let ClientFrame::Submit(transfers) = ClientFrame::decode(frame)? else { continue };
                     let answer = match self.lie() {
                         Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
+                        Lie::IsAmending => Answer::Refused(headwater_format::Refusal::Amending),
                         Lie::DropsTransfers | Lie::IsCutOff => Answer::Pending,
                         Lie::DropsPayments if !transfers.iter().all(|it| pays_nothing(&it.1)) => Answer::Pending,
                         _ => {

@@ -284,3 +284,17 @@ async fn after_one_members_close_an_id_fails_once_the_ledger_is_given() {
     let ledger = format!("--ledger {}", net.plan().ledger_url());
     assert_refused(pay(&firm, &honest, "rent", &ledger), "nothing was paid");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_leaves_a_member_that_refuses_transfers_for_an_amendment() {
+    let (mut firm, liar) = firm_with_liar().await;
+    // With no other member, no lack of progress makes it leave.
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    firm.pay("before", 1).await;
+    liar.tell(Lie::IsAmending);
+    assert_eq!(firm.submit("rent", 1).await["status"], "pending");
+    wait_for_log(&firm.process, "not through this connection").await;
+    liar.tell(Lie::None);
+    assert_eq!(firm.pay("rent", 1).await["status"], "saved");
+}

@@ -1,0 +1,11 @@
+# A wallet stayed at a member that refused with `amending`
+
+**Found by** a model tester, on real processes. The wallet's first member replaced its head key, and an order took 17 s, although the second would have taken it.
+
+**Cause.** Such a member refuses transfers while its condition is `saving`. The wallet left a saving member for a refusal only if that was `stalled`, so it waited for its check of progress.
+
+**Fix.** `amending` counts the same. The wallet leaves at the first such refusal, once it has been there for 2 s.
+
+**Cost.** A wallet with no other member connects anew every few seconds until the amendment is done.
+
+**Test.** `a_wallet_leaves_a_member_that_refuses_transfers_for_an_amendment`. It came with the fix, and the tester's script failed before it.
