@@ -11,6 +11,8 @@ History that is gone from a head that the wallet can read is now a gap, whoever 
 
 **Cost.** After such an adoption, a wallet that lacks that history needs a `created_at` on orders. A thief could already cause that, by calling an address former.
 
-**Left, from reading only.** A wallet with no archive of the last head cannot tell it from a head that a thief made up. So it may pay an id that ended only in a thief's book there, once the adoption is disowned.
+**A second site.** A wallet with no archive of the last head paid an id that had ended only in a thief's book there, once the adoption was disowned. It now tells that head from a made-up one by the firm's own sources in it, and keeps the gap.
+At first any source that counted was such a sign. Then one link that nobody had disowned made a thief's head look real, and one seed in 400 was refused for no reason.
+The test is `nor_is_one_that_ended_in_a_thiefs_book_in_the_last_head_at_a_wallet_with_no_archive`.
 
 **Test.** `an_id_that_ended_in_a_thiefs_book_is_not_paid_once_that_is_gone_and_disowned`, which fails without the rule.

@@ -1,6 +1,6 @@
 # What the wallets' simulator allows where a wallet cannot see
 
-The simulator knows each id's true first ending, and a wallet may not. It allows another answer in four cases. In each, two pasts show the wallet the same links and memos.
+The simulator knows each id's true first ending, and a wallet may not. It allows another answer in three cases. In each, two pasts show the wallet the same links and memos.
 
 W2 promises that a final status is true and stays "in every wallet that has its history", and that `stopped` can change. `stopped` says only that the id is not paid from now on.
 
@@ -9,11 +9,26 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 | A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `saved` | It is true in both, as the payee has that money. The wallet lacks the id's history. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
 | An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped`, or `saved` for the very order | As for the two above. |
-| A book that has adopted some memos, and then ends an id. The wallet lists only some accounts. | A service adopted all there were. | A thief came before the first start, and left out the account where the id had ended. | That ending | The promises assume that no thief has the key by then. |
 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
 
 Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
-The last two are new. Only a few of 800,000 seeds failed for either. The fourth is wider than that: it applies in about one seed of 1,000, and nothing more is then checked of that id at that journal.
+The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, and none shown that ties the two books.
+
+A fourth excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
+
+## Why there is no total order
+
+A caller who was told `cancelled` can thus read `saved` at another journal. So the first and third cases have tests that are expected to fail.
+
+We weighed letting the oldest ending of the firm's always stand, which would end the third case. But suppose that an id fails at one account, a command pays it from another, and the books are joined.
+Once their first links are pruned, a new journal would call that paid id `failed`, with no thief at all, and its caller would pay again. Today's answer loses nobody money.
+
+One thing could tell those pasts apart: whether the old book was closed before the payment. History has that `Rekey`, but a wallet has no question for it. We have not tried that.
+
+## Besieged worlds
+
+Ordinary seeds found a new kind of wrong ending in about every 100,000. Forcing a thief and gaps into every seed found nothing in 20,000. What helped was few ids, a fault at most steps, and a thief who feigns a new book's adoptions.
+Those worlds found two new bugs in their first 20,000 seeds. Neither was about the order of endings.
 
 `behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it` builds both pasts of the first case.

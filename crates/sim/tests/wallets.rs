@@ -66,6 +66,13 @@ fn the_first_seeds_with_bold_thieves_keep_every_promise() {
     assert!(found.failures.is_empty(), "{:#?}", found.failures);
 }
 
+#[test]
+fn the_first_besieged_seeds_keep_every_promise() {
+    let found =
+        sweep_with(simulate_wallets, 100_000_000..100_000_000 + SEEDS, 4.try_into().ok(), 10);
+    assert!(found.failures.is_empty(), "{:#?}", found.failures);
+}
+
 /// Each found a hole that the first seeds miss.
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
@@ -76,7 +83,7 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         10_009_524, 10_011_060, 10_012_276, 10_020_332, 10_044_312, 10_053_317, 10_004_749,
         10_014_449, 10_019_116, 20_025_421, 34_135_824, 50_011_032, 50_018_660, 50_037_728,
         51_005_692, 51_033_551, 51_048_761, 51_098_309, 51_225_580, 51_238_613, 51_275_484,
-        51_278_288, 51_437_324, 51_709_461, 51_791_441,
+        51_278_288, 51_437_324, 51_709_461, 51_791_441, 51_845_477, 51_946_409, 51_955_429,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

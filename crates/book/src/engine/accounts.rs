@@ -33,6 +33,8 @@ pub struct Accounts {
     asked: BTreeSet<Address>,
     refresh: Recurring,
     refreshed: Option<Address>,
+    /// See [`Engine::has_fresh_records`].
+    floor: Option<u64>,
 }
 
 impl Accounts {
@@ -52,6 +54,7 @@ impl Accounts {
             asked,
             refresh,
             refreshed,
+            floor: None,
         }
     }
 
@@ -132,6 +135,21 @@ impl<R: Rows> Engine<R> {
         self.accounts.records.get(&account).map(|it| it.snapshot)
     }
 
+    /// An old record can hide that an account has had a book. A wallet that pays finds out when it
+    /// binds that account. Any other asks until the record is as new as the links that it has read.
+    pub(super) fn has_fresh_records(&mut self) -> bool {
+        let last_link = self.book().map_or(0, |it| self.sources[it].position.snapshot);
+        let floor = *self.accounts.floor.get_or_insert(last_link);
+        let Accounts { signers, records, .. } = &self.accounts;
+        let is_stale = |it: &Address| {
+            records.get(it).is_some_and(|it| it.record.book.is_none() && it.snapshot < floor)
+                && !mutant("wallet-stands-by-on-an-old-record")
+        };
+        let stale = Vec::from_iter(signers.iter().map(|it| it.address).filter(is_stale));
+        stale.iter().for_each(|it| self.accounts.want_record(*it));
+        stale.is_empty()
+    }
+
     pub(super) fn has_key_of(&self, address: Address) -> bool {
         let can_spend = |it: &Signer| {
             self.record(address)
@@ -187,6 +205,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn on_record(&mut self, account: Address, proven: Proven) {
         self.accounts.asked.remove(&account);
         self.accounts.wanted.remove(&account);
+        self.accounts.floor.take_if(|_| self.stage == Stage::Asking);
         self.note_record(account, proven);
         if self.settled() > Some(proven.snapshot) && !mutant("wallet-ends-on-any-record") {
             self.accounts.want_record(account);

@@ -32,7 +32,7 @@ impl<R: Rows> Engine<R> {
             if self.is_settled() && self.preparation.bar.is_none() {
                 (self.may_have_forgotten, self.memory.has_ended) = (false, true);
             }
-            return Ok(true);
+            return Ok(self.is_settled() || self.has_fresh_records());
         }
         if !self.can_link() || self.begin_commands_book() {
             return Ok(false);

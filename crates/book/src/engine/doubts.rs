@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use headwater_format::TransferId;
+use headwater_format::{HeadId, TransferId};
 use headwater_mutants::mutant;
 
 use super::Engine;
@@ -18,6 +18,8 @@ const MEMO_LASTS_MS: u64 = 3_600_000;
 pub struct Doubts {
     /// Those that lack something, and count.
     sources: BTreeSet<Source>,
+    /// The earlier heads that the firm has used. A thief can make up others.
+    heads: BTreeSet<HeadId>,
     until_ms: Option<u64>,
     told_ms: Option<u64>,
 }
@@ -48,6 +50,12 @@ impl<R: Rows> Engine<R> {
         if self.accounts.signers.iter().any(|it| it.lacks_old_ids) {
             self.doubts.until_ms = self.memory.earlier_settled_ms.checked_sub(1);
         }
+        let earlier_head = |(source, progress): (Source, &Progress)| {
+            let of = source.scope().filter(|it| it.head != self.head())?;
+            let is_own = self.owns(self.present(of.account)) && self.counts(source);
+            (progress.is_listed || is_own).then_some(of.head)
+        };
+        self.doubts.heads = self.sources.iter().filter_map(earlier_head).collect();
         let lacking = self.sources.iter().filter(|it| it.1.gone_until_ms.is_some()).map(|it| it.0);
         lacking.collect::<Vec<_>>().into_iter().for_each(|source| self.weigh_doubt(source));
     }
@@ -97,9 +105,14 @@ impl<R: Rows> Engine<R> {
     pub(super) fn weigh_doubt(&mut self, source: Source) {
         let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
         let Progress { through, whole, adopted_by, .. } = &self.sources[source];
-        // Another wallet may have read this history before it went, and told callers of its endings.
+        // Another wallet may have read this history before it went, or in an archive, and told callers
+        // of its endings.
+        let may_be_archived = source.scope().is_some_and(|of| {
+            self.doubts.heads.contains(&of.head)
+                && adopted_by.keys().any(|by| by.head == self.head())
+        }) && !mutant("wallet-disowns-endings-in-an-archive");
         let may_have_been_told = !adopted_by.is_empty()
-            && (*through > 0 || whole.is_some())
+            && (*through > 0 || whole.is_some() || may_be_archived)
             && !mutant("wallet-disowns-endings-that-are-gone");
         if !(may_have_been_told || self.counts(source)) || mutant("wallet-ignores-gone-history") {
             return;

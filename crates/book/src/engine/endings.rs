@@ -79,6 +79,23 @@ impl<R: Rows> Engine<R> {
         self.judge(key, record, claim).map(|(record, finding)| self.reply(record, finding))
     }
 
+    /// A request that is refused as another order must not confirm an ending that is in doubt.
+    pub(super) fn is_other_order(
+        &self,
+        key: IdHash,
+        record: &Record,
+        claim: Claim,
+        request: &Request,
+    ) -> io::Result<bool> {
+        let is_sure =
+            record.is_confirmed || (record.rivals.is_empty() && self.gone_until_ms().is_none());
+        if is_sure || mutant("wallet-confirms-by-a-conflict") {
+            return Ok(false);
+        }
+        let (record, finding) = self.judge(key, record.clone(), claim)?;
+        Ok(matches!(request.action.checked(self.reply(record, finding)), Err(Refusal::Conflict(_))))
+    }
+
     /// An ending that only a date could confirm is listed with no id, as it may not be that id's.
     pub(super) fn as_listed(
         &self,

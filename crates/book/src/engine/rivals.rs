@@ -53,7 +53,11 @@ impl<R: Rows> Engine<R> {
         };
         first.rivals.extend(rest);
         let mut first = self.give_way(Record { id: record.id.take(), ..first });
-        if record.is_paid() && record.ending != first.ending {
+        // A memo that gives way may be all that puts the older one's payment in doubt.
+        let casts_doubt = record.is_timely_memo()
+            && self.contests(&record, &first)
+            && !mutant("wallet-forgets-a-displaced-memo");
+        if (record.is_paid() && record.ending != first.ending) || casts_doubt {
             first.rivals.push(record);
         }
         first
@@ -216,16 +220,20 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// A link from before the book's adoptions is a thief's, who may also have made those, and left
-    /// an account out. A wallet that does not even list the book would not notice.
+    /// A thief may have made the book's first adoptions, and left an account out. A wallet that does not
+    /// even list the book would not notice. So it tells no link from before those, and no ending at all
+    /// if an older service may have had other accounts.
     pub(super) fn may_lack_earlier_ending(&self, record: &Record) -> bool {
-        matches!(self.preparation.bar, Some(Bar::UnlistedBook(_)))
-            && !mutant("wallet-tells-early-links-of-any-book")
-            && {
-                let first = self.first_ending(record.clone());
-                self.source_of(&first)
-                    .is_some_and(|it| self.completion_after(it, first.spot).is_some())
-            }
+        if !matches!(self.preparation.bar, Some(Bar::UnlistedBook(_))) {
+            return false;
+        }
+        let first = self.first_ending(record.clone());
+        let completion =
+            self.source_of(&first).and_then(|it| self.completion_after(it, first.spot));
+        let mut memos = self.listed().map(|it| &self.sources[it].memos);
+        (completion.is_some() && !mutant("wallet-tells-early-links-of-any-book"))
+            || (memos.any(|it| it.is_served || it.gone_through > 0)
+                && !mutant("wallet-believes-an-unlisted-book"))
     }
 
     /// Whether one wallet had both sources, and so would not have paid after that rival.

@@ -59,7 +59,7 @@ impl<R: Rows> Engine<R> {
                     let order =
                         then.as_ref().filter(|it| record.pays(it)).or(request.action.order());
                     let claim = Claim { order, created_at_ms, binds: !request.is_look() };
-                    match request.only_asks {
+                    match request.only_asks || self.is_other_order(key, &record, claim, request)? {
                         true => self.suppose(key, &request.id, record, claim)?,
                         false => self.tell(key, &request.id, record, claim)?,
                     }

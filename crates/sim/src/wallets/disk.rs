@@ -27,6 +27,8 @@ pub struct Disk {
     /// What its rows still have of those endings, and of the orders of the head before.
     pub told: BTreeMap<String, Ending>,
     pub inherited: BTreeSet<String>,
+    /// Those of `told` that it has called failed by a settlement, in reply to more than a look.
+    pub failed: BTreeSet<String>,
     /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
@@ -34,8 +36,6 @@ pub struct Disk {
     pub has_believed_copy: BTreeSet<String>,
     /// The ids whose order a wallet has had while it used this disk.
     pub ordered: BTreeSet<String>,
-    /// See [`super::World::is_misled_from_the_start`].
-    pub was_misled: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -49,7 +49,7 @@ impl Disk {
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let kept = dice.index(self.unsynced.len() + 1);
         if kept < self.unsynced.len() {
-            self.told.clear();
+            (self.told, self.failed) = Default::default();
             self.gaps = self.unsynced_gaps.clone();
         }
         self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
@@ -61,7 +61,7 @@ impl Disk {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
         (self.seal, self.has_believed_copy) = (Some(None), BTreeSet::new());
-        self.was_misled.clear();
+        self.failed.clear();
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

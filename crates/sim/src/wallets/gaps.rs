@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use headwater_book::*;
 
+use super::head::Head;
 use super::world::{World, owner};
 
 /// How far past memos that are gone a command may doubt an id.
@@ -68,37 +69,53 @@ impl World {
             || self.lacks(wallet, time_ms)
     }
 
-    /// Whether it was denied an address's transfers up to that time. A gap in links hides no sweep.
-    pub fn lacks_memos(&self, wallet: usize, time_ms: u64) -> bool {
+    /// A thief has written a memo for the id at a former address, and one of the two endings is a payment.
+    /// Whether the wallet was denied the sweep that alone shows which counts. A gap in links hides none.
+    pub fn may_take_memo_for_timely(&self, wallet: usize, id: &str) -> bool {
+        let Some(time_ms) = self.invoices.all[id].forged_after_ms else { return false };
         let Gaps { memos_ms, ref unread, .. } = self.wallets[wallet].disk.0.borrow().gaps;
         let has_unread = unread.iter().any(|it| matches!(it, Source::Memos(_)));
         Some(time_ms) <= memos_ms || (has_unread && self.lacks(wallet, Some(time_ms)))
     }
 
-    /// A thief has paid the id in one book, after it had ended unpaid in another. Whether the wallet was
-    /// denied adoptions, which alone show that they are not two wallets' books.
+    /// A thief has paid the id in one book, after it had ended unpaid in another. Whether two honest
+    /// wallets could have written all that this one was shown of those books, as it was denied the rest.
     pub fn may_take_books_for_strangers(&self, wallet: usize, id: &str) -> bool {
         let (invoice, key) = (&self.invoices.all[id], IdHash::of(id));
         let denied_ms = self.wallets[wallet].disk.0.borrow().gaps.links_ms;
-        if invoice.paid.is_some()
-            || denied_ms.is_none()
-            || invoice.loot.len() + invoice.copies.len() == 0
-        {
+        let stolen = [&invoice.loot[..], &invoice.copies].concat();
+        if invoice.paid.is_some() || denied_ms.is_none() || stolen.is_empty() {
             return false;
         }
         let note = |it: &SavedLink| Note::read(&it.body.link()?.note);
-        let books = || self.heads().flat_map(|it| &it.links).filter(|it| it.0.owner == owner());
-        books().any(|(book, links)| {
-            let mut others = books().filter(|it| it.0 != book).flat_map(|it| it.1);
-            let mut denied =
-                books().flat_map(|it| it.1).filter(|it| Some(it.1.time_ms) <= denied_ms);
-            others.any(|it| invoice.loot.contains(&it.0) || invoice.copies.contains(&it.0))
-                && denied
-                    .any(|it| matches!(note(&it.1), Some(Note::Memos { .. } | Note::Book { .. })))
-                && links
-                    .iter()
-                    .any(|it| matches!(note(&it.1), Some(Note::Unpaid(its, _)) if its == key))
-        })
+        let adopted = |it: &SavedLink| match note(it)? {
+            Note::Memos { of, .. } | Note::Book { of, .. } => Some(of),
+            _ => None,
+        };
+        let is_denied = |it: &SavedLink| Some(it.time_ms) <= denied_ms;
+        let ends_it = |it: &SavedLink| matches!(note(it), Some(Note::Unpaid(its, _)) if its == key);
+        let in_head = |head: &Head| {
+            let books = head.links.iter().filter(|it| it.0.owner == owner());
+            let links = books.flat_map(|(book, all)| all.iter().map(|it| (*book, it.0, &it.1)));
+            let (old, _, ending) =
+                links.clone().filter(|it| ends_it(it.2)).min_by_key(|it| it.2.snapshot)?;
+            let payments = links.clone().filter(|it| it.0 != old && stolen.contains(&it.1));
+            payments.filter(|it| ending.snapshot < it.2.snapshot).find(|(new, _, payment)| {
+                let before = links.clone().filter(|it| it.2.snapshot < payment.snapshot);
+                let is_tie = |book, link: &SavedLink| match note(link) {
+                    _ if adopted(link).is_none_or(|of| of.head != head.id) => false,
+                    Some(Note::Memos { of, .. }) => (book, of.account) == (old, *new),
+                    Some(Note::Book { of, .. }) => {
+                        (book, of.account) == (*new, old) && ending.snapshot < link.snapshot
+                    }
+                    _ => false,
+                };
+                before.clone().any(|it| is_denied(it.2) && adopted(it.2).is_some())
+                    && !before.clone().any(|it| !is_denied(it.2) && is_tie(it.0, it.2))
+            })?;
+            Some(())
+        };
+        self.heads().any(|head| in_head(head).is_some())
     }
 
     pub fn lacks(&self, wallet: usize, time_ms: Option<u64>) -> bool {

@@ -52,7 +52,7 @@ pub struct Invoice {
     pub loot: Vec<TransferId>,
     /// Its payments of the very order, after the id had ended.
     pub copies: Vec<TransferId>,
-    /// When the address had been swept away at which a thief wrote a memo for it.
+    /// When the address had been swept away at which a thief wrote a memo for it, if either ending pays.
     pub forged_after_ms: Option<u64>,
     /// A payment that a wallet with a replaced key has signed, and that nobody can stop.
     pub loose: Option<TransferId>,
@@ -323,9 +323,6 @@ impl World {
                 format!("{state:?}")
             )
         });
-        if self.is_misled_from_the_start(wallet, id, reply) {
-            return Ok(());
-        }
         let (invoice, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.clone());
         let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
         match reply {
@@ -354,6 +351,9 @@ impl World {
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
                     disk.borrow_mut().taken.insert(id.clone());
+                    let has_failed = *ending == Ending::Unpaid(Unpaid::Settled)
+                        && request.action != Action::Look;
+                    disk.borrow_mut().failed.extend(has_failed.then(|| id.clone()));
                     self.check_stays(wallet, id, *ending)?;
                 }
                 match *ending {
@@ -444,9 +444,7 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
-        // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
-        let lacks_sweep =
-            self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks_memos(wallet, it));
+        let lacks_sweep = self.may_take_memo_for_timely(wallet, id);
         let lacks_tie = self.may_take_books_for_strangers(wallet, id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));

@@ -89,8 +89,10 @@ impl Story {
             Theft,
         ];
         let share = world.dice.one_of(&[15, 30, 60, 100]);
-        troubles.retain(|_| world.dice.percent(share));
+        let is_sure = |it: &Trouble| matches!(it, Theft | GoneHistory | OtherJournals | NewBook);
+        troubles.retain(|it| world.dice.percent(share) || (world.is_besieged && is_sure(it)));
         troubles.extend([Theft; 2].into_iter().filter(|_| world.has_bold_thief));
+        troubles.extend([GoneHistory, Restarts].into_iter().filter(|_| world.is_besieged));
         // With both of these, wallets that share ids would not share a book.
         for pair in [[NewBook, NarrowCommands], [NewBook, StaleFiles], [GoneHistory, StaleFiles]] {
             if pair.iter().all(|it| troubles.contains(it)) {
@@ -138,8 +140,9 @@ impl Story {
         let (loses_history, Self { world, past, .. }) =
             (self.has(Trouble::GoneHistory), &mut *self);
         (world.head.is_upgraded, world.invoices.keeps_promises) = (false, false);
+        world.has_unadopted_memos = true;
         world.sweep_as_before(past)?;
-        for _ in 0..world.dice.up_to(25) {
+        for _ in 0..world.dice.up_to(if world.is_besieged { 8 } else { 25 }) {
             world.act_as_before(past, true)?;
             let (wallet, release) =
                 (world.dice.index(2 * world.wallets.len()), world.dice.one_of(&[5, 6, 7, 7]));
@@ -188,9 +191,13 @@ impl Story {
     fn live_on(&mut self, steps: u64) -> Verdict {
         let (fault_percent, longest_pause_us) =
             (self.world.dice.one_of(&[5, 20, 50]), self.world.dice.up_to(2 * SECOND_US));
+        let (steps, fault_percent) =
+            if self.world.is_besieged { (steps / 2, 80) } else { (steps, fault_percent) };
         for _ in 0..steps {
             let world = &mut self.world;
             match world.dice.index(20) {
+                0..5 if world.has_enough_ids() => world.ask_again()?,
+                15 if world.is_besieged => world.ask_again()?,
                 0..5 => {
                     let id = world.open_invoice();
                     world.ask_about(&id)?

@@ -85,7 +85,7 @@ impl World {
 
     /// One step of the old wallet. No new one may have a book yet.
     pub fn act_as_before(&mut self, past: &mut Past, can_change_keys: bool) -> Verdict {
-        match self.dice.index(12) {
+        match self.dice.index(if self.is_besieged { 5 } else { 12 }) {
             0 if can_change_keys => {
                 let at = self.dice.index(self.signers.len());
                 self.change_key_as_before(past, at)
@@ -194,7 +194,9 @@ impl World {
             };
             let swept_ms = past.moved_to[&former].values().map(|it| self.head.time_ms(*it));
             let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
-            invoice.forged_after_ms = swept_ms.chain(invoice.forged_after_ms).min();
+            if invoice.paid.is_some() || memo == Memo::Paid(key) {
+                invoice.forged_after_ms = swept_ms.chain(invoice.forged_after_ms).min();
+            }
             invoice.forged = Some(false);
             let spent = self.spend_all(former, &kept, outputs, Some(memo))?;
             let loot = spent.filter(|_| memo == Memo::Paid(key)).map(|it| it.id());

@@ -69,10 +69,11 @@ impl World {
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
-                // A look leaves no failure in the journal.
+                // A look leaves no failure in the journal beside a thief's payment.
+                let is_unpaid = invoice.loot.is_empty() && invoice.copies.is_empty();
                 let is_sure = |it: &Ending| match it {
                     Ending::Unpaid(Unpaid::Stopped) => false,
-                    Ending::Unpaid(Unpaid::Settled) => invoice.loot.is_empty(),
+                    Ending::Unpaid(Unpaid::Settled) => is_unpaid || disk.failed.contains(id),
                     _ => true,
                 };
                 require!(

@@ -4,17 +4,19 @@
 use headwater_book::order_log;
 
 use super::Story;
+use super::thief::is_besieged;
 use super::world::SECOND_US;
 use crate::Verdict;
 
 /// Tests replay some of the first million seeds for what they once found. None of those is rough.
 pub fn is_rough(seed: u64) -> bool {
-    seed % 8 == 7 || (seed >= 1_000_000 && seed % 2 == 1)
+    seed % 8 == 7 || (seed >= 1_000_000 && seed % 2 == 1 && !is_besieged(seed))
 }
 
 /// Nor is any seed that a test replays among these.
 pub fn is_diverse(seed: u64) -> bool {
     [0, 6, 7, 9, 10, 12, 13, 14, 15, 16, 17, 24, 25, 28, 31].contains(&(seed % 32))
+        && !is_besieged(seed)
 }
 
 impl Story {

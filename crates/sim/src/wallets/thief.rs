@@ -1,6 +1,5 @@
 //! A thief who has the accounts' keys, until the owner replaces them.
 
-use headwater_book::old::Memo;
 use headwater_book::*;
 use headwater_format::{
     Address, Body, Hash, HeadId, Link, Output, PublicKey, Transfer, TransferId,
@@ -20,60 +19,26 @@ pub struct Thief {
 
 /// A bold thief strikes often, links every kind of ending, and does not wait for a new book's adoptions.
 pub fn is_bold(seed: u64) -> bool {
-    seed >= 10_000_000 && seed % 4 < 2
+    (seed >= 10_000_000 && seed % 4 < 2) || is_besieged(seed)
+}
+
+/// These worlds all have what rival endings need: a bold thief, gaps, other journals and new books.
+pub fn is_besieged(seed: u64) -> bool {
+    seed >= 100_000_000
 }
 
 impl World {
+    /// A besieged world has few, so that each gets many endings.
+    pub fn has_enough_ids(&mut self) -> bool {
+        self.is_besieged && self.invoices.all.len() >= 3 && self.dice.percent(70)
+    }
+
     pub fn steal_keys(&self) -> Thief {
         Thief {
             keys: self.signers.iter().map(|it| it.key.public()).collect(),
             links: Vec::new(),
             planted: Vec::new(),
         }
-    }
-
-    /// The promises assume that no thief has the key before a wallet's first start in a head from before
-    /// 0.8.0. A bold one has. That excuses only this: it has vouched that the book has all memos, the id
-    /// had ended in memos that the wallet does not list and no wallet had adopted by then, and it tells a thief's link.
-    pub fn is_misled_from_the_start(&mut self, wallet: usize, id: &str, reply: &Reply) -> bool {
-        let (invoice, wallet) = (&self.invoices.all[id], &self.wallets[wallet]);
-        let (key, links) = (IdHash::of(id), || self.head.links.values().flatten());
-        let is_misled = || {
-            let ends_it = |it: &Output| match Memo::in_reference(&it.reference) {
-                Some(
-                    Memo::Paid(id)
-                    | Memo::Cancelled(id)
-                    | Memo::TooLittle(id)
-                    | Memo::Earmarked { id, .. },
-                ) => id == key,
-                _ => false,
-            };
-            let spends =
-                self.head.spends.iter().flat_map(|(at, all)| all.iter().map(move |it| (*at, it)));
-            let (account, _) = spends
-                .filter(|it| it.1.outputs.iter().any(ends_it))
-                .min_by_key(|it| it.1.snapshot)?;
-            let adoptions = links().filter_map(|(link, it)| {
-                let Note::Memos { of, .. } = Note::read(&it.body.link()?.note)? else {
-                    return None;
-                };
-                let is_false = self.false_adoptions.contains(link);
-                (is_false || of.account == account).then_some((it.snapshot, is_false))
-            });
-            let lists_it = |it: &Signer| it.address == account || it.formers.contains(&account);
-            Some(!wallet.signers.iter().any(lists_it) && adoptions.min()?.1)
-        };
-        let is_ending = matches!(
-            reply,
-            Ok(Report { state: State::Ended { .. }, .. }) | Err(Refusal::Conflict(_))
-        );
-        let is_forged = invoice.forged.is_some() || !invoice.copies.is_empty();
-        let is_misled = is_ending
-            && is_forged
-            && (wallet.disk.0.borrow().was_misled.contains(id) || is_misled() == Some(true));
-        wallet.disk.0.borrow_mut().was_misled.extend(is_misled.then(|| id.into()));
-        self.paths.reach_if(is_misled, "wallet: a thief was there before its first start");
-        is_misled
     }
 
     fn link_with(
@@ -118,6 +83,9 @@ impl World {
         });
         let ids: Vec<_> = ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect();
         let id = self.dice.pick(ids.clone());
+        if self.is_besieged && !self.head.links.contains_key(&book) && self.dice.percent(50) {
+            self.feign_first_adoptions(thief, book)?;
+        }
         if self.has_bold_thief && self.dice.percent(30) {
             return match id.filter(|_| self.dice.percent(70)) {
                 Some(id) if self.dice.percent(50) => self.pay_as_ordered(&thief.keys, book, &id),
@@ -137,7 +105,6 @@ impl World {
             let transfer = self.link_with(&thief.keys, link, None, Vec::new());
             if self.run_now(&transfer)? {
                 thief.links.push(transfer.id());
-                self.false_adoptions.push(transfer.id());
                 self.paths.reach("wallet: a thief adopts");
                 let riddle = (transfer.id(), self.head.time_ms(self.head.saved()));
                 self.riddles.extend(is_riddle.then_some(riddle));
@@ -162,6 +129,20 @@ impl World {
             invoice.loot.extend(is_paid.then(|| transfer.id()));
             invoice.end_in(&self.head);
         }
+        Ok(())
+    }
+
+    /// A wallet's last link before it pays. What the thief links after this no longer looks early.
+    fn feign_first_adoptions(&mut self, thief: &mut Thief, book: Address) -> Verdict {
+        // The promises assume that a wallet is first to adopt an older release's memos.
+        if self.has_unadopted_memos {
+            return Ok(());
+        }
+        let of = Scope { head: self.head.id, account: book };
+        let note = Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL };
+        let link = Link::new(book, book, note.bytes());
+        let transfer = self.link_with(&thief.keys, link, None, Vec::new());
+        thief.links.extend(self.run_now(&transfer)?.then(|| transfer.id()));
         Ok(())
     }
 

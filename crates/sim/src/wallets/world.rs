@@ -132,7 +132,6 @@ pub struct World {
     pub disowned: Vec<TransferId>,
     /// A thief's links that adopt what nobody can read, each with its time.
     pub riddles: Vec<(TransferId, u64)>,
-    pub false_adoptions: Vec<TransferId>,
     /// An old journal has an ending that a member made up.
     pub has_false_hearsay: bool,
     pub keys_made: usize,
@@ -142,6 +141,7 @@ pub struct World {
     pub first_disk: Option<Disk>,
     /// A wallet that lists everything has become current in this head.
     pub has_adopted: bool,
+    pub has_unadopted_memos: bool,
     pool: Vec<Submission>,
     is_round_due: bool,
     /// All that was ever signed, which a liar may send at any time.
@@ -155,6 +155,7 @@ pub struct World {
     /// Callers also withdraw in bulk, and trade.
     pub is_diverse: bool,
     pub has_bold_thief: bool,
+    pub is_besieged: bool,
     /// A wallet's first member is the firm's own, while it does not lie.
     pub has_own_member: bool,
     pub pays_out: bool,
@@ -180,13 +181,13 @@ impl World {
             signers: (0..=dice.index(3)).map(account).collect(),
             disowned: Vec::new(),
             riddles: Vec::new(),
-            false_adoptions: Vec::new(),
             has_false_hearsay: false,
             wallets: (0..=dice.index(3)).map(|_| Wallet::default()).collect(),
             keys_made: 0,
             backups: Vec::new(),
             first_disk: None,
             has_adopted: false,
+            has_unadopted_memos: false,
             pool: Vec::new(),
             is_round_due: false,
             hoard: Vec::new(),
@@ -197,6 +198,7 @@ impl World {
             is_rough: super::rough::is_rough(seed),
             is_diverse: super::rough::is_diverse(seed),
             has_bold_thief: super::thief::is_bold(seed),
+            is_besieged: super::thief::is_besieged(seed),
             has_own_member: !seed.is_multiple_of(3),
             pays_out: true,
             is_ledger_down: false,
@@ -474,7 +476,7 @@ impl World {
         let pays = standing == Standing::Current && !engine.is_settled();
         wallet.has_paid |= pays;
         if lists_all && has_book && pays {
-            self.has_adopted = true;
+            (self.has_adopted, self.has_unadopted_memos) = (true, false);
             self.first_disk.take_if(|_| pending == 0 && !wallet.is_command);
         }
         if notices.contains(&Notice::CaughtUp) {

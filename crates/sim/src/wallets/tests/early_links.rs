@@ -289,3 +289,177 @@ fn an_id_that_ended_in_a_thiefs_book_is_not_paid_once_that_is_gone_and_disowned(
     };
     assert_needs("wallet-disowns-endings-that-are-gone", Promise::W2, story, is_too_old);
 }
+
+#[test]
+fn nor_is_one_that_ended_in_a_thiefs_book_in_the_last_head_at_a_wallet_with_no_archive() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        world.link_as_stranger("planter", Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped))?;
+        let of = world.scope(outsider("planter"));
+        world.settle();
+        world.wait(2)?;
+        world.go_to_next_head()?;
+        world.last_head.as_mut().unwrap().1 = true;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
+        let adoption = world.head.record(world.address(MAIN)).last;
+        world.wait(2)?;
+        let order = world.order_for(0, "rent", MAIN);
+        assert!(has_ended(Unpaid::Stopped)(&world.engine(0).request(order).unwrap()));
+        world.invoices.all.get_mut("rent").unwrap().is_stopped = true;
+        world.wallets[0].engine = None;
+        world.last_head.as_mut().unwrap().1 = false;
+        world.disowned.push(adoption);
+        world.serve(1)?;
+        world.invoice("wages", 5);
+        assert!(is_saved(&world.pay(1, "wages", MAIN)?));
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-disowns-endings-in-an-archive", Promise::W2, story, is_too_old);
+}
+
+#[test]
+fn a_payment_at_a_former_address_stays_in_doubt_when_a_later_cancellation_gives_way_to_it() {
+    let story = |seed| {
+        let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
+        let mut past = Past::default();
+        let stolen = world.move_account(&mut past, SIDE)?;
+        let swept_ms = world.head.time_ms(world.head.saved());
+        world.lose_history();
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        world.fund_now(stolen, 10)?;
+        let loot = vec![Output::new(1, outsider("thief"))];
+        world.spend_all(stolen, &Default::default(), loot, Some(Memo::Paid(rent)))?;
+        let used = world.address(SIDE);
+        world.spend_all(used, &Default::default(), Vec::new(), Some(Memo::Cancelled(rent)))?;
+        let invoice = world.invoices.all.get_mut("rent").unwrap();
+        invoice.cancel_in(&world.head);
+        invoice.forged_after_ms = Some(swept_ms);
+        world.move_account(&mut past, SIDE)?;
+        world.upgrade()?;
+        let (book, of, vouches) = (world.address(MAIN), world.scope(used), Vouches::ALL);
+        world.link_as_thief(book, Note::Memos { of, heir: None, digest: None, vouches })?;
+        // What the book adopts after an ending no longer has the first turn.
+        world.link_as_thief(book, Note::Paid(IdHash::of("loot")))?;
+        world.serve(0)?;
+        let mut signers = world.signers.clone();
+        signers[SIDE].formers.retain(|it| *it != stolen);
+        world.start(1, Role::Standby, signers);
+        world.wait(2)?;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    let rule = "wallet-forgets-a-displaced-memo";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
+}
+
+#[test]
+fn a_command_does_not_believe_a_thief_that_a_book_which_it_does_not_list_has_all_memos() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.signers.push(account(2));
+        world.sweep_as_before(&mut Past::default())?;
+        world.invoice("rent", 5);
+        let memo = Some(Memo::Cancelled(IdHash::of("rent")));
+        world.spend_all(world.address(2), &Default::default(), Vec::new(), memo)?;
+        world.invoices.all.get_mut("rent").unwrap().cancel_in(&world.head);
+        world.upgrade()?;
+        world.bind_to_one_book(true)?;
+        let (book, vouches) = (world.address(MAIN), Vouches::ALL);
+        for of in [SIDE, MAIN].map(|it| world.scope(world.address(it))) {
+            world.link_as_thief(book, Note::Memos { of, heir: None, digest: None, vouches })?;
+        }
+        world.pay_as_thief("rent")?;
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.wait(2)?;
+        world.look(1, "rent")
+    };
+    let is_barred = |reply: &Reply| matches!(reply, Err(Refusal::Barred(Bar::UnlistedBook(_))));
+    assert_needs("wallet-believes-an-unlisted-book", Promise::W2, story, is_barred);
+}
+
+#[test]
+fn a_request_that_is_in_conflict_confirms_no_copy() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.lose_history();
+        world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
+        world.serve(1)?;
+        assert!(matches!(world.send(1, "rent", SIDE)?, Err(Refusal::Conflict(_))));
+        world.head.gone_through = 0;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-confirms-by-a-conflict", Promise::W2, story, has_ended(Unpaid::Cancelled));
+}
+
+#[test]
+fn an_old_record_does_not_hide_a_closed_book_from_a_standby() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        let old = world.address(MAIN);
+        let unbound = world.head.proven(old, world.head.saved());
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        let note = Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled);
+        world.link_as_thief(world.address(SIDE), note)?;
+        world.start(1, Role::Standby, world.signers.clone());
+        // Its first questions are answered here, and not by its members.
+        world.engine(1).poll(0).unwrap();
+        let new = world.head.proven(world.address(SIDE), world.head.saved());
+        world.tell(1, Event::Record(old, unbound))?;
+        world.tell(1, Event::Record(world.address(SIDE), new))?;
+        world.run_us(SECOND_US / 5)?;
+        world.look(1, "rent")
+    };
+    assert_needs("wallet-stands-by-on-an-old-record", Promise::W2, story, is_saved);
+}
+
+/// A late payment of the firm's looks the same: see `journal/decisions/endings-behind-a-gap.md`.
+#[test]
+#[should_panic(expected = "known issue: a thief's copy reads saved")]
+fn a_cancellation_that_is_gone_does_not_give_way_to_a_copy() {
+    let story = || {
+        let mut world = World::scripted(0, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.lose_history();
+        world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert!(!is_saved(&story().unwrap()), "known issue: a thief's copy reads saved");
+}
+
+/// So do the books of two wallets that both used the id, and were then joined.
+#[test]
+#[should_panic(expected = "known issue: a thief's copy reads saved")]
+fn a_cancellation_stands_against_a_copy_in_a_new_book_although_the_old_ones_adoptions_are_gone() {
+    let story = || {
+        let mut world = World::scripted(0, true)?;
+        world.serve(0)?;
+        world.lose_history();
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        let (of, vouches) = (world.scope(world.address(SIDE)), Vouches::ALL);
+        world.link_as_thief(of.account, Note::Memos { of, heir: None, digest: None, vouches })?;
+        world.pay_as_ordered(&[owner()], of.account, "rent")?;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    let reply = story().unwrap();
+    assert!(!is_saved(&reply), "known issue: a thief's copy reads saved");
+}
