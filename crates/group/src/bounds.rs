@@ -4,9 +4,8 @@
 //! machine with bad memory must not be able to take the two others with it. Nor may a record that
 //! does not decode take the place of a sound one.
 
-use headwater_format::{Round, decode};
+use headwater_format::Round;
 use headwater_head::{Status, Target, note_undecodable};
-use headwater_marks::Memory;
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
@@ -57,8 +56,11 @@ impl Bounded for Record {
             Self::Stall(Some(it)) => {
                 [it.blocks, it.time_us, it.height, it.overdue_blocks].is_in_bounds()
             }
-            Self::Marks(bytes) => decode::<Memory>(bytes).is_ok(),
-            Self::Amending(_) | Self::Closers(_) | Self::Successions(_) | Self::Retirements(_) => {
+            Self::Marks(_)
+            | Self::Amending(_)
+            | Self::Closers(_)
+            | Self::Successions(_)
+            | Self::Retirements(_) => {
                 let mut facts = Summary::default();
                 facts.apply(self);
                 note_undecodable(&mut facts);

@@ -75,6 +75,22 @@ impl Trailer {
 mod tests {
     use super::*;
     use crate::pair::{NodeId, Pair, Step};
+    use crate::start::terms_of_entry;
+
+    #[test]
+    fn a_node_whose_trailer_does_not_decode_votes_in_no_term_that_it_may_have_voted_in() {
+        let disk = std::sync::Arc::new(headwater_store::FakeDisk::new(0));
+        let (_, db, mut facts) =
+            headwater_store::open(disk, Default::default(), Default::default()).unwrap();
+        facts.group = Some(vec![1]);
+        let own = (NodeId(0), Trailer::of(&Content::read(facts, &db).0).standing);
+        let at = |term| Standing { term, position: Position { term, index: 1 }, pair: None };
+        // It had voted for the third in term 9, and the second knows nothing of that.
+        let entry = |third| terms_of_entry(own, &[(NodeId(1), Some(at(8))), (NodeId(2), third)]);
+        assert_eq!(entry(None), None);
+        let (term, floor) = entry(Some(at(9))).unwrap();
+        assert!(term == 9 && !floor.admits(at(8).position));
+    }
 
     #[test]
     fn the_marks_of_every_release_are_read_whole() {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use headwater_api::Closer;
 use headwater_format::decode;
+use headwater_marks::Memory;
 use headwater_store::Summary;
 
 use crate::amending::records::{Facts, Notes};
@@ -16,6 +17,7 @@ pub fn note_undecodable(facts: &mut Summary) {
     };
     let checks = [
         ("amendments", is_bad(&facts.amending, |it| decode::<Facts>(it).is_ok())),
+        ("marks", is_bad(&facts.marks, |it| decode::<Memory>(it).is_ok())),
         (
             "closers",
             is_bad(&facts.closers, |it| {
@@ -39,8 +41,8 @@ fn a_record_that_does_not_decode_is_damage() {
     let mut facts = Summary::default();
     note_undecodable(&mut facts);
     assert!(!facts.is_damaged);
-    let [amending, closers, successions, retirements] = [(); 4].map(|()| Some(vec![1]));
-    let mut facts = Summary { amending, closers, successions, retirements, ..facts };
+    let [amending, closers, successions, retirements, marks] = [(); 5].map(|()| Some(vec![1]));
+    let mut facts = Summary { amending, closers, successions, retirements, marks, ..facts };
     note_undecodable(&mut facts);
-    assert!(facts.is_damaged && facts.repairs.len() == 4);
+    assert!(facts.is_damaged && facts.repairs.len() == 5);
 }

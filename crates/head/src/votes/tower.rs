@@ -41,7 +41,8 @@ struct Heard {
 impl Tower {
     pub(super) fn new(is_listed: bool, summary: &Summary) -> Self {
         let logged = summary.marks.as_deref().filter(|_| !mutant("forget-doubt"));
-        let wanted = logged.map(|bytes| decode(bytes).expect("a member logs only sound marks"));
+        // Those that do not decode have been noted as damage, and the watchtower gives them back.
+        let wanted = logged.and_then(|bytes| decode(bytes).ok());
         Self {
             is_listed,
             heard: None,
@@ -203,6 +204,17 @@ mod tests {
 
     use super::*;
     use crate::config::Now;
+
+    #[test]
+    fn marks_that_do_not_decode_are_taken_from_the_watchtower() {
+        let (mut out, mut memory) =
+            (Outbox::new(Now { mono_us: 0, wall_ms: 0 }), Memory::default());
+        let mut tower = Tower::new(true, &Summary { marks: Some(vec![1]), ..Summary::default() });
+        assert!(!tower.lets_sign(1, Hash([2; 32]), &out));
+        memory.mark(1, Hash([1; 32]));
+        tower.on_reply(Reply { memory, obstacle: None, asked_us: None }, None, &mut out);
+        assert!(tower.wanted.has_mark(1, Hash([1; 32])));
+    }
 
     #[test]
     fn a_round_is_signed_anew_only_once_the_doubt_is_on_disk() {
