@@ -14,13 +14,16 @@ Once the folder opens it is dropped, and the real member is given the order.
 | Start the whole node on an empty store | [Its greeting once lost a payment](a-start-without-its-log.md), and it would need a restart when the errors pass. |
 
 **A slip.** A model tester found that this member's status, served as it was, invented facts: it blamed healthy peers, said that history was being filled in, and called a sound group leaderless.
-The first two are now left out. A group's node goes on refusing, as its mates give the status and take orders.
+The first two are now left out. A group's node went on refusing, as its mates give the status and take orders.
 
-**Still open.** `saved` shows as 0, since the field cannot say "unknown", and the kit's snapshot may not be saved. `a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved` is expected to fail.
+**Groups.** So a group gave no status if none of its nodes could read its log. Such a node now calls its mates every few seconds, as for a release, and refuses only while one answers.
+Otherwise it shows itself as `starting` and them as `unreachable`, as any node that is cut off, so clients still prefer another.
 
-**Also open.** If none of a group's nodes can read its log, none gives a status or takes an order, and only `headwater exit` closes.
-`a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log` is expected to fail.
+**`saved` showed as 0.** A node now notes that number in `saved-through`, every 10 s and at a stop. After a crash it is that far behind, and it is 0 if that file cannot be read either.
+The kit's snapshot may not be saved, 0.8.0 refuses a kit with another field, and a `null` would break readers of the status.
 
-**Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile.
+**Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile. A busy node writes one more small file every 10 s.
 
 **Tests.** `a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_on_an_order`, whose first half was expected to fail, and `an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log`.
+`a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log` and `a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved` were expected to fail too.
+`a_group_with_no_readable_log_takes_an_order_and_leaves_the_status_to_a_node_that_opens` has the order.

@@ -271,16 +271,51 @@ async fn an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a node without its log shows 0 as saved")]
 async fn a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved() {
     let (net, saved) = stopped_pair_with_kits().await;
     start_on_unreadable_log(&net).await;
     let shown = status_without_log(&net, saved).await.saved;
-    assert!(shown >= saved, "known issue: a node without its log shows 0 as saved");
+    assert!(shown >= saved, "{shown} < {saved}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a group with no readable log gives no status")]
+async fn a_group_with_no_readable_log_takes_an_order_and_leaves_the_status_to_a_node_that_opens() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(0));
+    let net = Net::funded(spec).await;
+    let saved = net.send(0, 1, 5).await;
+    net.wait_for_status(member(0), |it| it.saved >= saved).await;
+    net.member(member(1)).kill();
+    let (machines, mut moves) = ([0, 1, 2].map(|number| member(0).machine(number)), Vec::new());
+    for id in machines {
+        net.machine(id).stop().await.unwrap();
+        moves = make_log_unreadable(&net.machine_data_folder(id), &net.machine_folder(id));
+    }
+    machines.into_iter().for_each(|id| net.machine(id).start().unwrap());
+    let (status, client) = (status_without_log(&net, saved).await, net.client(member(0)).unwrap());
+    assert!(status.group.as_ref().is_some_and(|it| it.is_leaderless() && !it.has_slack));
+    let refusal = client.close(status.head).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::ConfirmationNeeded));
+    client.close_from(status.head, saved).await.unwrap();
+    let settled = || async {
+        net.ledger_admin()?.mine(1).await?;
+        let header = net.ledger_client().settled_header(status.head).await?;
+        anyhow::Context::context(header, "not settled")
+    };
+    assert!(wait_for(Some(net.member(member(0))), settled).await.unwrap().number >= saved);
+
+    for (segment, away) in moves {
+        fs::rename(away, segment).unwrap();
+    }
+    let refuses = || async {
+        let code = net.machine_client(machines[0])?.status().await.err().and_then(|it| it.code());
+        anyhow::ensure!(code == Some(ErrorCode::NotReady));
+        Ok(net.machine_client(machines[2])?.status().await?)
+    };
+    wait_for(Some(net.member(member(0))), refuses).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log() {
     let mut spec = spec(2);
     spec.groups.insert(member(0));
@@ -313,5 +348,5 @@ async fn a_group_gives_a_status_although_none_of_its_nodes_can_read_its_log() {
         }
     };
     let answer = wait_for(Some(net.machine(machines[0])), answer).await.unwrap();
-    assert!(answer.is_ok(), "known issue: a group with no readable log gives no status");
+    assert_eq!(answer.unwrap().member.condition, Condition::Halted);
 }

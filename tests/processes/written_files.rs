@@ -57,7 +57,15 @@ fn a_benchmark_leaves_other_files_alone() {
 async fn a_file_in_a_data_folder_that_has_one_of_the_programs_names_is_kept() {
     let net = Net::funded(spec(2)).await;
     let (node, data) = (net.member(member(0)), net.data_folder(member(0)));
-    let names = ["exit-kit.json", "identity", "lease", "rested-at", "upgraded-at", "scratch"];
+    let names = [
+        "exit-kit.json",
+        "identity",
+        "lease",
+        "rested-at",
+        "saved-through",
+        "upgraded-at",
+        "scratch",
+    ];
     node.stop().await.unwrap();
     for name in names {
         std::fs::write(data.join(name), format!("my own {name}")).unwrap();

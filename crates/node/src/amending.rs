@@ -31,8 +31,12 @@ pub struct Membership {
     pub names: watch::Sender<Vec<Option<String>>>,
     /// The present one first, and then any that is to come. One that was replaced is left out.
     pub head_keys: watch::Sender<Vec<SecretKey>>,
+    /// Those that let a node into this one's group: the last that was announced, and any that is to come.
+    pub mate_keys: watch::Sender<Vec<SecretKey>>,
     /// All that the settings have named since the start.
     keys: watch::Sender<Vec<NodeKeys>>,
+    /// Those that they name no more. An approval that has left may still bring one in.
+    dropped: watch::Sender<Vec<[PublicKey; 2]>>,
     /// The manifest that numbers the members, and what the settings say of them.
     listing: Mutex<(Manifest, Directory)>,
 }
@@ -49,7 +53,9 @@ impl Membership {
             addresses,
             names,
             head_keys,
+            mate_keys: Default::default(),
             keys,
+            dropped: Default::default(),
             listing: Mutex::new((seat, directory)),
         };
         this.list(|_| {});
@@ -60,6 +66,7 @@ impl Membership {
     pub fn set(&self, known: Arc<Manifest>) {
         self.manifest.send_replace(known.clone());
         self.expect(known);
+        self.choose_head_keys();
     }
 
     pub fn expect(&self, agreed: Arc<Manifest>) {
@@ -86,9 +93,24 @@ impl Membership {
         self.choose_head_keys();
     }
 
-    /// Each head key, followed by the fuel key that the settings named with it.
+    pub fn drop_keys_not_in(&self, setup: &Setup) {
+        let present = [setup.head_key.public(), setup.fuel_key.public()];
+        let next = setup.next_keys.as_ref().map(NodeKeys::public);
+        let mut dropped = Vec::from_iter(self.keys.borrow().iter().map(NodeKeys::public));
+        dropped.retain(|&it| it != present && Some(it) != next);
+        self.dropped.send_replace(dropped);
+        self.choose_head_keys();
+    }
+
+    fn named_keys(&self) -> Vec<NodeKeys> {
+        let mut all = self.keys.borrow().clone();
+        all.retain(|it| !self.dropped.borrow().contains(&it.public()));
+        all
+    }
+
+    /// Each head key that the settings name, followed by its fuel key.
     pub fn key_pairs(&self) -> Vec<PublicKey> {
-        self.keys.borrow().iter().flat_map(NodeKeys::public).collect()
+        self.named_keys().iter().flat_map(NodeKeys::public).collect()
     }
 
     pub fn fuel_keys(&self) -> Vec<SecretKey> {
@@ -103,6 +125,14 @@ impl Membership {
         all.retain(|key| is_present(key) || seat.first_with(&key.public()).is_none());
         all.reverse();
         all.sort_by_key(|key| !is_present(key));
+
+        let (newest, named) = (self.manifest.borrow().clone(), self.named_keys());
+        let came_in = |key: &SecretKey| newest.first_with(&key.public()).map(|it| it.edition());
+        let last = all.iter().rev().max_by_key(|key| came_in(key));
+        let is_to_come = |key: &&SecretKey| came_in(key).is_none() && !is_present(key);
+        let next = named.iter().rev().map(|it| &it.head).find(is_to_come);
+        self.mate_keys.send_replace(last.into_iter().chain(next).cloned().collect());
+
         all.truncate(2);
         self.head_keys.send_replace(all);
     }
@@ -153,6 +183,7 @@ impl Preparer {
         next.check_alone().context("the manifest is wrong")?;
         next.may_replace(&present).context("the manifest cannot replace the head's")?;
         let setup = spawn_blocking(move || Setup::load(&path)).await??;
+        self.membership.drop_keys_not_in(&setup);
         crate::require_new_keys_unused(&self.ledger, &next).await?;
         let issued = self.ledger.units().await.context("the main ledger")?;
         for HeadAsset { unit, .. } in &next.assets {

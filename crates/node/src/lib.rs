@@ -19,6 +19,7 @@ mod node;
 mod opening;
 mod patience;
 mod payout;
+mod saved_note;
 mod second_look;
 mod stages;
 mod storage;

@@ -36,7 +36,7 @@ use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
 use crate::upgrading::{Upgrader, release};
 use crate::waiting_member::WaitingMember;
-use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
+use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, saved_note, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -116,6 +116,7 @@ async fn start(
     let network = tokio::runtime::Handle::current();
     on_hangup("[peers] and [group.nodes]", move || {
         let setup = Setup::load(&file)?;
+        listed.drop_keys_not_in(&setup);
         listed.set_directory(setup.directory);
         if let Some(keys) = setup.next_keys {
             listed.add_keys(keys.clone());
@@ -235,8 +236,8 @@ async fn start(
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
         }
         Some((group, listener)) => {
-            let identity =
-                MateIdentity::new(head, group.name.clone(), membership.head_keys.subscribe())?;
+            let keys = membership.mate_keys.subscribe();
+            let identity = MateIdentity::new(head, group.name.clone(), keys, ledger.clone())?;
             peers.report_knocks(inputs.clone());
             let beats = beats.insert(Beats::start()?).clone();
             let links = link_to_mates(identity, listener, beats, nodes.clone(), inputs.clone());
@@ -303,6 +304,7 @@ async fn start(
     }
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
+    let note = tokio::spawn(saved_note::keep_fresh(config.data.clone(), outlets.saved.subscribe()));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
     let (seats, first) = (membership.clone(), seat.members[member].keys);
     let shares_fuel_key = watch_fuel_key(&ledger, head, move || {
@@ -361,7 +363,7 @@ async fn start(
         }
         // The member holds nothing after this, so the kit has all that it has helped to save.
         let legacy = driver.legacy();
-        let last_parts = async { tokio::join!(driver.finish(last_kit), kit, following) };
+        let last_parts = async { tokio::join!(driver.finish(last_kit), kit, note, following) };
         let legacy = timeout(STOP_STEP_PATIENCE, last_parts).await.ok().and(legacy);
         info!("stopped");
         Ok(successor.map(|program| program.leaving(legacy)))

@@ -43,14 +43,10 @@ pub async fn serve_meanwhile<T>(
 ) -> T {
     let why = "this node has yet to open its data folder, and its log says if a file gives errors. It \
                still contests and settles. If that lasts, it gives its status and takes an order to \
-               close. Or run `headwater exit` on the exit kit in that folder";
+               close, unless another node of its group does. Or run `headwater exit` on the exit kit in that folder";
     let refusing = async {
         tokio::time::sleep(USUAL_OPENING).await;
         let refuse_all = || server.serve_meanwhile(Default::default(), why);
-        // With no link to its mates, it would call a sound group leaderless. Clients turn to them.
-        if member.config.group.is_some() {
-            refuse_all().await;
-        }
         let _ = tokio::time::timeout(LONG_OPENING - USUAL_OPENING, refuse_all()).await;
         let Err(error) = member.serve(server, why).await;
         tracing::error!("cannot give a status until the data folder has opened: {error:#}");

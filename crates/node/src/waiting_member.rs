@@ -1,4 +1,4 @@
-//! Gives the status, and takes an order to close, while a lone node's start waits for its data folder.
+//! Gives the status, and takes an order to close, while a node's start waits for its data folder.
 //!
 //! It runs a member whose log has failed, and which has only the best certificate that can be read.
 //! That member has no link, so it vouches for nothing, and an order must name its least snapshot.
@@ -11,21 +11,22 @@ use std::time::Duration;
 use anyhow::Result;
 use headwater_format::Operation;
 use headwater_head::{
-    Effect, Event, Incarnation, JobKind, Member, NodeKeys, Reply, Request, Tuning,
+    Effect, Event, Incarnation, JobKind, Member, NodeKeys, Reply, Request, Status, Tuning,
 };
 use headwater_http::Server;
 use headwater_ledger_net::{LedgerClient, Offers, Polls, Stamp};
 use headwater_server::{Backend, Call};
 use headwater_store::{Database, FakeDisk, StoreConfig};
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::amending::Membership;
 use crate::driver::CALL_CAPACITY;
 use crate::second_look::Folder;
 use crate::tickets::Tickets;
-use crate::{Config, clock, release};
+use crate::{Config, GroupConfig, clock, release, saved_note};
 
+const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 const WHY: &str = "its data folder has yet to open, and its log says if a file gives errors";
 
 pub struct WaitingMember<'a> {
@@ -67,7 +68,19 @@ impl WaitingMember<'_> {
             link_bytes_sent: &crate::link::SENT_BYTES,
             stages: watch::channel(Vec::new()).1,
         };
-        let serving = headwater_server::serve_meanwhile(server, backend, refusal);
+        let answer = || headwater_server::serve_meanwhile(server, backend.clone(), refusal);
+        let serving = async {
+            let Some(group) = &config.group else { return answer().await };
+            let head = folder.manifest.head_id();
+            // With no link to its mates, it would call a sound group leaderless. Clients turn to them.
+            loop {
+                tokio::select! {
+                    () = server.serve_meanwhile(Default::default(), refusal) => {}
+                    () = group.until_a_mate_runs(head, false) => {}
+                }
+                tokio::select! { () = answer() => {}, () = group.until_a_mate_runs(head, true) => {} }
+            }
+        };
         Ok(tokio::join!(serving, self.drive(core, &db, &ledger, call_queue, &manifest)).1)
     }
 
@@ -92,6 +105,16 @@ impl WaitingMember<'_> {
         Ok((core, db))
     }
 
+    fn correct(&self, status: &mut Status, noted_as_saved: Option<u64>) {
+        // It has tried no peer, so it can blame none.
+        (status.waiting_for, status.owed, status.unreachable) = Default::default();
+        status.close_held_by = None;
+        status.group = self.config.group.as_ref().map(GroupConfig::unlinked_status);
+        // A settlement undoes what came after its snapshot.
+        let last = status.ledger.as_ref().and_then(|it| it.closed_on).filter(|_| status.has_paid());
+        status.saved = status.saved.max(noted_as_saved.unwrap_or(0).min(last.unwrap_or(u64::MAX)));
+    }
+
     async fn drive(
         &mut self,
         mut core: Member,
@@ -106,16 +129,17 @@ impl WaitingMember<'_> {
         let known = || manifest.borrow().clone();
         let mut reading =
             std::pin::pin!(self.folder.keep_reading(&known, None, &no_window, &found));
+        let mut note = std::pin::pin!(saved_note::read(&self.folder.data));
+        // So that the first status has it, unless that file hangs too.
+        let mut noted = timeout(NOTE_PATIENCE, &mut note).await.ok();
         let (mut tickets, mut orders) = (Tickets::default(), std::collections::HashMap::new());
         loop {
             let mut events = Vec::new();
             for effect in core.poll(clock::now()) {
                 match effect {
                     Effect::Reply { ticket, mut reply } => {
-                        // It has tried no peer, so it can blame none.
-                        if let Reply::Status(it) = &mut reply {
-                            (it.waiting_for, it.owed, it.unreachable) = Default::default();
-                            it.close_held_by = None;
+                        if let Reply::Status(status) = &mut reply {
+                            self.correct(status, noted);
                         }
                         let is_accepted = matches!(reply, Reply::Accepted | Reply::AcceptedForNow);
                         let order = orders.remove(&ticket).filter(|_| is_accepted);
@@ -142,6 +166,7 @@ impl WaitingMember<'_> {
                 events.extend(tokio::select! {
                     sighting = polls.next() => Some(Event::Ledger(Box::new(sighting))),
                     Ok(()) = best.changed() => best.borrow().clone().map(Event::FoundOnDisk),
+                    number = &mut note, if noted.is_none() => { noted = Some(number); None }
                     Some(call) = calls.recv() => Some(tickets.admit(call)),
                     () = sleep(Duration::from_micros(idle)) => None,
                     () = &mut reading => unreachable!("it was given no end"),

@@ -115,3 +115,84 @@ async fn a_process_with_only_the_old_key_is_put_out_at_the_turn() {
     finish(&net, &approve, 0, 1).await;
     both_see_it_as(NodeRole::Unreachable).await;
 }
+
+/// What the first node of member 1 makes of the third.
+async fn role_of_third(net: &Net) -> anyhow::Result<NodeRole> {
+    let status = net.machine_client(member(1).machine(0))?.status().await?;
+    Ok(status.member.group.expect("it is one").nodes[2].role)
+}
+
+#[tokio::test]
+async fn a_node_that_is_restored_after_the_turn_lets_nobody_in_with_the_old_key() {
+    let (net, approve, keys) = group_with_new_card().await;
+    let nodes = [0, 1, 2].map(|number| member(1).machine(number));
+    let (first, path) = (net.machine(nodes[0]), net.machine_folder(nodes[2]).join("node.toml"));
+    let old_settings = std::fs::read(&path).unwrap();
+    edit_settings(&net, 1, |settings| with_next_keys(&settings, &keys));
+    let backup = |node| net.machine_folder(node).join("backup");
+    let copy = |from: PathBuf, to: PathBuf| {
+        let copied = std::process::Command::new("cp").arg("-a").args([from, to]).status();
+        assert!(copied.unwrap().success());
+    };
+    for node in nodes {
+        let kit = net.machine_data_folder(node).join(headwater_files::KIT_FILE);
+        wait_for(Some(net.machine(node)), || async { Ok(kit.metadata()?) }).await.unwrap();
+        net.machine(node).stop().await.unwrap();
+        copy(net.machine_data_folder(node), backup(node));
+        net.machine(node).start().unwrap();
+    }
+    net.wait_until_all_saving().await.unwrap();
+    wait_for(None, || async { at(&net, 1, &approve).map_err(anyhow::Error::msg) }).await.unwrap();
+    finish(&net, &approve, 0, 1).await;
+
+    std::fs::write(&path, old_settings).unwrap();
+    let is_refused_after_a_restore = async || {
+        nodes.iter().for_each(|&it| net.machine(it).kill());
+        std::fs::write(first.log(), "").unwrap();
+        for node in [nodes[2], nodes[0]] {
+            std::fs::remove_dir_all(net.machine_data_folder(node)).unwrap();
+            copy(backup(node), net.machine_data_folder(node));
+            net.machine(node).start().unwrap();
+            let answers = || async { Ok(net.machine_client(node)?.status().await?) };
+            wait_for(Some(net.machine(node)), answers).await.unwrap();
+        }
+        let was_linked = || async {
+            let log = std::fs::read_to_string(first.log())?;
+            let was_linked = log.contains("link up node=");
+            anyhow::ensure!(was_linked || log.contains("expected=\"node\""));
+            Ok(was_linked)
+        };
+        assert!(!wait_for(Some(first), was_linked).await.unwrap());
+    };
+    is_refused_after_a_restore().await;
+    net.ledger().unwrap().stop().await.unwrap();
+    is_refused_after_a_restore().await;
+}
+
+#[tokio::test]
+async fn a_next_key_that_is_taken_out_of_the_settings_lets_nobody_in() {
+    let (net, _, keys) = group_with_new_card().await;
+    let nodes = [0, 1, 2].map(|number| member(1).machine(number));
+    let reload =
+        || nodes[..2].iter().for_each(|&it| net.machine(it).signal(rustix::process::Signal::HUP));
+    let is_linked = async |expected: bool| {
+        let is_so = || async {
+            anyhow::ensure!((role_of_third(&net).await? != NodeRole::Unreachable) == expected);
+            Ok(())
+        };
+        wait_for(Some(net.machine(nodes[0])), is_so).await.unwrap();
+    };
+    net.machine(nodes[2]).kill();
+    is_linked(false).await;
+    edit_settings(&net, 1, |settings| with_next_keys(&settings, &keys));
+    reload();
+    let path = net.machine_folder(nodes[2]).join("node.toml");
+    let settings = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, with_only_new_keys(&net, &settings, &keys)).unwrap();
+    net.machine(nodes[2]).start().unwrap();
+    is_linked(true).await;
+
+    edit_settings(&net, 1, |settings| settings.replace(&with_next_keys("", &keys), ""));
+    reload();
+    is_linked(false).await;
+}

@@ -2,21 +2,30 @@
 //!
 //! It starts as a link to a peer does. Each side then signs the session and both names with the
 //! member's head key, which only the group's nodes have. While that key is being replaced, it signs
-//! with the old and the new, and either will do. A link lasts only while a key that proved it does.
+//! with the old and the new. The old one will do until the main ledger shows the amendment. A link
+//! lasts only while a key that proved it does.
 
-use anyhow::{Result, anyhow, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, SecretKey, Signature, hash_of};
+use headwater_ledger_net::LedgerClient;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::check_node_name;
 use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
+
+/// Less than a handshake has, so that the other side hears why it was refused.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct MateIdentity {
     head: HeadId,
     name: String,
     keys: watch::Receiver<Vec<SecretKey>>,
+    ledger: LedgerClient,
     securer: Securer,
 }
 
@@ -53,8 +62,13 @@ struct Hello {
 }
 
 impl MateIdentity {
-    pub fn new(head: HeadId, name: String, keys: watch::Receiver<Vec<SecretKey>>) -> Result<Self> {
-        Ok(Self { head, name, keys, securer: Securer::new()? })
+    pub fn new(
+        head: HeadId,
+        name: String,
+        keys: watch::Receiver<Vec<SecretKey>>,
+        ledger: LedgerClient,
+    ) -> Result<Self> {
+        Ok(Self { head, name, keys, ledger, securer: Securer::new()? })
     }
 
     pub fn name(&self) -> &str {
@@ -84,7 +98,7 @@ impl MateIdentity {
             secured.send(&(self.hello(node, &secured.binding), beside)).await?;
             let reply: Result<Hello, String> = secured.receive().await?;
             let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
-            let proof = self.check(hello, &secured.binding)?;
+            let proof = self.admit(hello, &secured.binding).await?;
             ensure!(proof.0 == node, "node {} answered, not node {node}", proof.0);
             Ok(Shaken::new(secured, proof, beside))
         })
@@ -95,7 +109,7 @@ impl MateIdentity {
         in_time(async {
             let mut secured: Secured = self.securer.accept(socket).await?;
             let (hello, beside) = secured.receive().await?;
-            let checked = self.check(hello, &secured.binding);
+            let checked = self.admit(hello, &secured.binding).await;
             let reply = checked.as_ref().map(|(from, _)| self.hello(from, &secured.binding));
             secured.send(&reply.map_err(ToString::to_string)).await?;
             Ok(Shaken::new(secured, checked?, beside))
@@ -108,6 +122,23 @@ impl MateIdentity {
         let signatures =
             self.keys.borrow().iter().map(|key| key.sign(Domain::Link, &digest)).collect();
         Hello { from: self.name.clone(), to: to.to_owned(), signatures }
+    }
+
+    /// This node may have been away during the turn, or have lost what it knew of it.
+    async fn admit(&self, hello: Hello, binding: &Binding) -> Result<Proof> {
+        let proof = self.check(hello, binding)?;
+        let newest = self.keys.borrow().last().map(SecretKey::public);
+        if let Some(lacking) = newest.filter(|key| !proof.1.contains(key)) {
+            let why =
+                "it lacks the next head key, so the main ledger must show that the old one lasts";
+            let asked = timeout(LEDGER_PATIENCE, self.ledger.head(self.head)).await;
+            let head = asked.context(why)?.context(why)?;
+            ensure!(
+                head.is_none_or(|it| it.newest_manifest().first_with(&lacking).is_none()),
+                "it has only a head key that an amendment replaces"
+            );
+        }
+        Ok(proof)
     }
 
     fn check(&self, Hello { from, to, signatures }: Hello, binding: &Binding) -> Result<Proof> {
@@ -134,16 +165,21 @@ impl MateIdentity {
 }
 
 #[cfg(test)]
+impl MateIdentity {
+    pub fn with_one_key(name: &str, key: SecretKey) -> Self {
+        let unasked = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", unasked.local_addr().unwrap());
+        let ledger = LedgerClient::new(url.as_str(), None).unwrap();
+        Self::new(HeadId::default(), name.into(), watch::channel(vec![key]).1, ledger).unwrap()
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
     fn node(name: &str, key: u8) -> MateIdentity {
-        MateIdentity::new(
-            HeadId::default(),
-            name.into(),
-            watch::channel(vec![SecretKey::from_seed([key; 32])]).1,
-        )
-        .unwrap()
+        MateIdentity::with_one_key(name, SecretKey::from_seed([key; 32]))
     }
 
     #[test]

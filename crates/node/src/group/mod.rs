@@ -4,6 +4,7 @@ mod beats;
 mod config;
 mod handshake;
 mod mesh;
+mod unlinked;
 pub mod work;
 
 pub use beats::Beats;

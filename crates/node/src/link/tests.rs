@@ -158,7 +158,7 @@ async fn strangers_cannot_keep_a_peer_from_a_port_that_has_just_opened() {
 }
 
 fn mate(name: &str) -> MateIdentity {
-    MateIdentity::new(Default::default(), name.into(), watch::channel(vec![key(0)]).1).unwrap()
+    MateIdentity::with_one_key(name, key(0))
 }
 
 /// The group port of node b, which leads for ever in term 7.
