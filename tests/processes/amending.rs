@@ -3,6 +3,7 @@
 mod announced;
 mod exits;
 mod group_keys;
+mod group_members;
 mod kits;
 mod leavers;
 mod shared_keys;

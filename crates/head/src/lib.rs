@@ -53,7 +53,7 @@ mod member;
 pub use config::{Config, LinkId, NodeKeys, Now, Tuning};
 pub use headwater_api::{
     Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus, LeaversRisk, LedgerStatus,
-    NodeRole, NodeTrouble, Owed, Standing, Status,
+    Membership, NodeRole, NodeTrouble, Owed, Standing, Status,
 };
 pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};

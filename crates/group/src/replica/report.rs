@@ -171,8 +171,9 @@ impl Replica {
         let leader = self.mates.leader().map(|(_, seat)| seat);
         let said = self.leader_status.as_ref().filter(|(seat, _)| Some(*seat) == leader);
         let Some((_, said)) = said else {
-            let obstacle =
-                Some(self.why_leaderless()).filter(|_| !self.member.outlook().is_settled);
+            let needs_leader =
+                !self.member.outlook().is_settled && own.membership != head::Membership::Left;
+            let obstacle = needs_leader.then(|| self.why_leaderless());
             let (waiting_for, owed, unreachable) = Default::default();
             let hold = self.member.outlook().close_hold.or(self.mates_close_hold());
             let waited = self.leaderless.waited().filter(|_| !self.member.outlook().is_closing);
@@ -220,12 +221,15 @@ impl Replica {
     }
 
     fn why_leaderless(&self) -> String {
+        let mut mates = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        let has_halted_as_leader = |it: Health| it.role == NodeRole::Leader && it.leads().is_none();
         match self.role() {
             NodeRole::Retired => "this node is retired from its group",
             NodeRole::Starting => {
                 "it must hear from both other nodes of its group, which must list the same three; \
                  if one is gone for good, run `headwater group retire`"
             }
+            _ if mates.any(has_halted_as_leader) => "its group's leader has stopped signing",
             _ if self.pair().is_some() => {
                 "it went on with one other node while the third was out, and now needs that one; \
                  if that is gone for good, run `headwater group retire`"
