@@ -24,5 +24,9 @@ Nothing that holds up rounds may take time in proportion to the state. We read t
 | Records for an owner's fanout page | 521 | 524 |
 | Blocks of history for each of 13 reads, with 200 rounds | 0 to 12 | The same |
 
-We found no breach. Accounts' records and their proofs are in a hash trie and a tree, and were only read, as was the status. The routes that ask the ledger, and the stream, were not checked.
+We found no breach. Accounts' records and their proofs are in a hash trie and a tree, and were only read, as was the status.
 Two walks remain, each with a fixed bound: the member looks through its waiting reads, of which there are at most 8,192, and a first look-up copies one segment's list of rounds.
+
+A third `read_costs` has the server. With 5 or 50 subscribers that are 200 or 2,000 rounds behind, the stream asks the member nothing, and reads at most 64 certificates in a turn.
+With 10 or 100 callers, a token's questions reach the ledger a few at a time. [One route did not keep to that](../bugs/returned-offers-flooded-the-ledger.md).
+The origins of deposits were only read. Each takes a turn, and fetches its block and up to 1 MiB of later ones.

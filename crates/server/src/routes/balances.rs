@@ -198,7 +198,8 @@ async fn read_offers(
     let mut page = read.await?;
     if !page.offers.is_empty() && is_settled_on(app, page.snapshot).await? {
         page.returned = std::mem::take(&mut page.offers);
-        let asked = timeout(LEDGER_PATIENCE, app.backend.ledger.settled_ms(app.head)).await;
+        let asking = super::funding::in_turn(app, app.backend.ledger.settled_ms(app.head));
+        let asked = timeout(LEDGER_PATIENCE, asking).await;
         page.returned_ms = asked.ok().and_then(|it| it.ok()?);
     }
     Ok(Json(page))

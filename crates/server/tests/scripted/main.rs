@@ -8,6 +8,7 @@ mod masking;
 mod old_nodes;
 mod orders;
 mod outages;
+mod read_costs;
 mod refusing;
 mod returned_offers;
 mod rig;
