@@ -131,8 +131,8 @@ def is_for_next_head(truth: Truth, kind: str, look: Json) -> bool:
         return False
     names = [name for name in ("id", "firm", "wallet") if name in look]
     same = (event for event in truth.record[kind] if all(event.get(name) == look[name] for name in names))
-    taken_by = min(event["t"] for event in same if event["reply"].get("status") == "pending")
-    return bool(taken_by > max((event["t0"] for event in truth.record["unsettled"]), default=inf))
+    sent_at = min(event["t0"] for event in same if event["reply"].get("status") == "pending")
+    return bool(sent_at > max((event["t0"] for event in truth.record["unsettled"]), default=inf))
 
 
 def wallet_finishes(truth: Truth) -> Iterator[str]:

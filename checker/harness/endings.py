@@ -218,6 +218,8 @@ class Ending:
         elif head["settled_height"] is not None and self.survivor.running:
             with contextlib.suppress(Stuck):
                 await until("a page was offered", offered, 0.7)
+        # This block may settle the head, and an order from before it must not stay pending.
+        await self._head()
         await asyncio.sleep(0.03)
         await self._mine()
 

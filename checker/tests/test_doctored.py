@@ -225,6 +225,17 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
             "settled/+": {"t": 1000, "node": 0},
         },
     ),
+    (
+        "wallet_finishes",
+        "sent on, though only its reply came after the settlement",
+        {
+            "wallet/1/action": "last_look",
+            "wallet/1/t": 1001,
+            "wallet/1/reply": PENDING | {"message": "send it to the next head"},
+            "unsettled/+": {"t": 999, "t0": 999},
+            "settled/+": {"t": 1000, "node": 0},
+        },
+    ),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
     ("wallet_remembers", "no longer final", {"wallet/1/reply": PENDING}),
     ("wallet_remembers", "a payment forgotten", {"wallet/1/reply": NOT_FOUND}),

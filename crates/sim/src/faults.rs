@@ -164,7 +164,6 @@ impl World {
 
     /// Does nothing if the fault would break the promises' assumptions.
     pub fn inject(&mut self, fault: Fault) -> Verdict {
-        self.orders.on_fault(fault);
         let loses_data = matches!(
             fault,
             Fault::LoseData { .. }
@@ -253,6 +252,7 @@ impl World {
         };
         trace!(self, "HEAL {fault:?}");
         self.faults.remove(place);
+        self.orders.on_healed(fault, self.now_us());
         if let Some(node) =
             fault.node().filter(|_| self.faults.iter().all(|it| it.node() != fault.node()))
         {

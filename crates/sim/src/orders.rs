@@ -10,23 +10,13 @@ use crate::{Fault, Verdict, World};
 pub(crate) struct Orders {
     /// The plain ones that were given amid faults, and have no reply yet.
     plain: BTreeSet<Ticket>,
-    /// The nodes that a fault has kept from their mates, or from their disks.
-    troubled: BTreeSet<usize>,
+    /// The faults that have ended, and when.
+    healed: Vec<(Fault, u64)>,
 }
 
 impl Orders {
-    pub fn on_fault(&mut self, fault: Fault) {
-        match fault {
-            Fault::Cut { from, to } => self.troubled.extend([from, to]),
-            Fault::Pause { node }
-            | Fault::SlowDisk { node }
-            | Fault::HungDisk { node }
-            | Fault::FullDisk { node }
-            | Fault::ReadOnlyDisk { node }
-            | Fault::FailedSync { node }
-            | Fault::WriteErrors { node } => _ = self.troubled.insert(node),
-            _ => {}
-        }
+    pub fn on_healed(&mut self, fault: Fault, now_us: u64) {
+        self.healed.push((fault, now_us));
     }
 }
 
@@ -64,13 +54,22 @@ impl World {
         }
     }
 
-    /// Whether a fault has had a group's node answer with no leader.
+    /// Whether faults have kept a group's node from each of its mates while it had the order, or so
+    /// shortly before that it may not have caught up.
     fn was_left_to_itself(&self, node: usize, asked_us: u64) -> bool {
-        let is_late = asked_us + self.setup.tuning.longest_silence_us() <= self.now_us();
-        self.nodes[node]
-            .listed
-            .is_some_and(|all| all.iter().any(|it| self.orders.troubled.contains(it)))
-            && (is_late || self.leader_of(node).is_none())
+        let silence_us = self.setup.tuning.longest_silence_us();
+        let recent = self.orders.healed.iter().filter(|(_, at_us)| at_us + silence_us > asked_us);
+        let faults = Vec::from_iter(self.faults.iter().chain(recent.map(|(fault, _)| fault)));
+        let is_kept_from = |&mate: &usize| {
+            faults.iter().any(|fault| match **fault {
+                Fault::Cut { from, to } => [(node, mate), (mate, node)].contains(&(from, to)),
+                Fault::Pause { node: paused } => paused == node || paused == mate,
+                _ => false,
+            })
+        };
+        let is_alone = |all: [usize; _]| all.iter().filter(|&&it| it != node).all(is_kept_from);
+        self.nodes[node].listed.is_some_and(is_alone)
+            && (asked_us + silence_us <= self.now_us() || self.leader_of(node).is_none())
     }
 
     /// A lone node that has held has heard everyone. So has a group whose first three processes have.

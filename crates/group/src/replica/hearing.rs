@@ -62,6 +62,7 @@ impl Replica {
         }
         let is_there =
             |seat: Seat| witnesses[seat.index()].is_some() && self.mates.has_spoken_lately(seat);
-        self.tell(GroupNews::HasWitness(Seat::BOTH.into_iter().any(is_there)));
+        let is_ignored = self.mates.leader().is_none() && mutant("no-witness-without-a-leader");
+        self.tell(GroupNews::HasWitness(Seat::BOTH.into_iter().any(is_there) && !is_ignored));
     }
 }

@@ -5,7 +5,7 @@ use headwater_format::Phase;
 use headwater_head::{CloseHold, Condition, Failure, Reply, Request};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
-use crate::groups::{STALL_LIMIT_BLOCKS, grouped, impatient};
+use crate::groups::{STALL_LIMIT_BLOCKS, cut_off, grouped, impatient};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -162,6 +162,18 @@ fn a_node_or_a_group_that_has_heard_everyone_takes_a_plain_order() {
     }
     assert_script_catches("refuse-any-plain-close", || exits_at(0));
     assert_script_catches("refuse-any-plain-close", || exits_at(crate::groups::GROUP));
+}
+
+#[test]
+fn a_node_with_a_mate_and_no_leader_takes_a_plain_order() {
+    assert_script_catches("no-witness-without-a-leader", || {
+        let (mut world, leader, followers @ [asked, mate]) = grouped(impatient())?;
+        world.inject(Fault::HungDisk { node: mate })?;
+        cut_off(&mut world, leader, &followers)?;
+        world.run_us(1_000_000)?;
+        assert_eq!(world.leader_of(asked), None);
+        world.order_close(asked)
+    });
 }
 
 #[test]
