@@ -7,3 +7,5 @@
 **Fix.** While any of them waits for the store, the answer is `not_here_yet`. It costs nothing.
 
 **Test.** `an_old_input_is_not_called_missing_while_its_spender_is_being_looked_for`, which failed before the fix.
+
+**No bug.** With a full disk, a tester's double spend once got `head_settled` in place of `input_spent`. By the code, a node says that with no rival in sight only if it can show that no saved round had the transfer. Its log lacked the rival's round. Both codes were true, and both are `rejected`. We did not reproduce it.

@@ -24,3 +24,6 @@ Five of those drained with a clean audit. Two were still saving 25,000 and 37,00
 Each had one election for each fault.
 
 It is still unexplained. Syncs were free in these runs, so they say nothing of [elections on slow disks](a-quick-candidate-gave-up-on-a-slow-voter.md), which could have caused it.
+
+A later reading of joins, pairs, relays, hand-overs and the confirmation of terms found no wait that nothing ends. One long wait fits that workload. The killed node is still fetching 10 s of overload when the next leader's disk is emptied.
+Only one node is then level, and the group commits nothing until a second is. That is a guess, and we have not timed it.
