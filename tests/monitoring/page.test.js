@@ -8,6 +8,7 @@ import * as http from "node:http";
 import { createServer } from "node:https";
 import { tmpdir } from "node:os";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.js";
@@ -28,6 +29,25 @@ after(stop);
 const [me, payee, third] = members;
 
 const headwater = operator(me, ledger_url);
+const statusOf = async (it) => JSON.parse(await operator(it, ledger_url)("status", "--json"));
+
+async function eventually(attempt) {
+  for (const deadline = Date.now() + 180_000; ; await sleep(200)) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+/** Of the two groups that are not paused. */
+const termsOnceSaving = () =>
+  eventually(async () => {
+    const statuses = await Promise.all([me, payee].map(statusOf));
+    statuses.forEach((it) => assert.equal(it.condition, "saving"));
+    return statuses.map((it) => it.group.term);
+  });
 
 test("devnet's link shows a saving head, as `headwater status` does", async (context) => {
   const page = await open(context, me.status_page);
@@ -68,6 +88,11 @@ test("without a token it asks for one, and can forget it", async (context) => {
 });
 
 test("a paused member is named, with the countdown and the funds in transit", async (context) => {
+  // Lone members, as a group may hold an election at any time. The next test has that case.
+  const lone = await startDevnet("--block-ms", "3000");
+  context.after(lone.stop);
+  const [me, payee, third] = lone.members;
+  const headwater = operator(me, lone.ledger_url);
   const page = await open(context, me.status_page, { ...PHONE, colorScheme: "dark" });
   await headwater("withdraw", "1000", "--no-wait");
   let paying;
@@ -88,13 +113,41 @@ test("a paused member is named, with the countdown and the funds in transit", as
   await page.locator("#countdown").waitFor({ state: "hidden" });
 });
 
+test("a leader that is elected in a stall names the paused member, and counts down", async (context) => {
+  const page = await open(context, me.status_page);
+  let paying;
+  await termsOnceSaving();
+  await whilePaused(third, async () => {
+    paying = headwater("pay", payee.address, "1", "--timeout", "600");
+    await sees(page, "#countdown", /closes the head in \d+ blocks \(about /);
+    await eventually(() => headwater("group", "hand-over"));
+    await sees(page, "#headline", /^Recovering: waiting for .*member 2$/);
+    await sees(page, "#members li", "Member 2 · awaited");
+    await sees(page, "#countdown", /closes the head in \d+ blocks \(about /);
+    await eventually(async () => assert.ok((await statusOf(me)).ledger.closes_in_blocks));
+  });
+  await paying;
+  await sees(page, "#headline", "Saving");
+  await page.locator("#countdown").waitFor({ state: "hidden" });
+});
+
 // A group reads without its peers, so it is the transfer that waits.
 test("a payment that times out at a group names the paused member", async () => {
   const payment = ["pay", payee.address, "2"];
-  await whilePaused(third, () =>
-    assert.rejects(headwater(...payment, "--timeout", "3"), /Stalled: waiting for member 2$/m),
-  );
-  await headwater(...payment);
+  // An election adds a leader that recovers, so the first trial with none is the one that counts.
+  const refusal = await eventually(async () => {
+    const terms = await termsOnceSaving();
+    let said = "";
+    await whilePaused(third, () =>
+      headwater(...payment, "--timeout", "3").catch((error) => (said = error.message)),
+    );
+    const rerun = await headwater(...payment).catch((error) => error);
+    if (rerun instanceof Error) return rerun;
+    assert.deepEqual(await termsOnceSaving(), terms);
+    return said;
+  });
+  if (refusal instanceof Error) throw refusal;
+  assert.match(refusal, /Stalled: waiting for member 2$/m);
 });
 
 test("a group shows its nodes, and warns when it has no slack", async (context) => {
