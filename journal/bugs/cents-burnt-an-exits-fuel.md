@@ -6,14 +6,19 @@
 
 **Cause.** A certificate that gains more than its fee [needs no turn](exit-pays-for-each-certificate.md). Nothing prices another asset in the coin, so its least deposit counted as worth any fee.
 
-**Fix.** Only a gain in the coin needs no turn. One in another asset takes the source's two turns, and has two more near the window's end.
+**First fix.** Only a gain in the coin needs no turn. One in another asset took the source's two turns, and two more near the window's end. So cents still cost four contests.
 
-**Options not taken.** With only two turns, an honest source that had used them would lose a fortune in an asset, which looks just like a cent. Comparing base units with the fee would lose one bar of gold.
-A node makes the same guess, but only in the last 13 blocks, where waiting risks a rollback, and it keeps four fees.
+**Fix.** A gain is *small* if it is under one whole unit and no more base units than the fee, or under the asset's least deposit. A source's small gains get two contests in all.
+The guess can be wrong, as for half a bar of gold, so it must never drop a gain. In a head with assets those two turns are therefore mid-window and the last, 4 blocks before the end. A wrong guess costs only the margin against a rollback of those blocks.
+Other gains keep their four turns, which small ones cannot use up. A node made the same mistake in its last 13 blocks, and goes by the same measure now.
 
-**Still open.** A liar should get two contests at most. It can still cost four, and pays at least the least deposit for the last two.
-`worthless_gains_in_another_asset_cost_two_contests_at_most` is expected to fail.
+Turns had been given only after all sources had answered, so one that hung could make another miss the last. They now come with each block.
 
-**Cost.** An honest source's third gain waits until 15 blocks are left.
+**What no rule can do.** A certificate is safe from floods with rollbacks only if it is offered by mid-window, safe from one rollback only by 15 blocks before the end, and of any use only before the end.
+So a source that rises before each of these needs three contests, if its gains are real. One yen and one bar of gold are the same bytes, and only the members can tell them apart, by the asset's least deposit. Gains that are not small by these measures can still cost four.
 
-**Test.** `gains_in_another_asset_that_are_shown_one_by_one_cost_four_contests`.
+**Options not taken.** Two early turns for all would lose an honest source's third gain. Comparing only base units with the fee takes a bar of gold for a trifle. A share of the head's holdings does that to a fortune in a large head.
+
+**Cost.** In a head with assets, a source's first small gain waits until mid-window, and its second until 4 blocks are left.
+
+**Tests.** `cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid`, on processes, and `worthless_gains_in_another_asset_cost_two_contests_at_most`.

@@ -232,26 +232,4 @@ impl Manifest {
     pub fn is_worth_refunding(&self, deposit: &Deposit, fee: u64) -> bool {
         if deposit.asset().is_coin() { deposit.value() > fee.into() } else { self.takes(deposit) }
     }
-
-    /// The assets for which it is likewise worth replacing the first of `headers` by the second, to
-    /// the member with this funds key.
-    pub fn worth_contesting(
-        &self,
-        funds: &crate::PublicKey,
-        headers: [&Header; 2],
-        fee: u64,
-    ) -> Vec<Asset> {
-        let [before, after] = headers.map(|header| {
-            let member = self.at(header.edition()).member_funded_by(funds);
-            member.map(|member| header.member_amounts(member)).unwrap_or_default()
-        });
-        let gains = after.iter().filter(|&(asset, after)| {
-            let gain = after.saturating_sub(before.of(asset));
-            match asset.is_coin() {
-                true => gain > fee.into(),
-                false => self.min_deposit(asset).is_some_and(|least| gain >= least.into()),
-            }
-        });
-        gains.map(|(asset, _)| asset).collect()
-    }
 }

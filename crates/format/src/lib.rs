@@ -39,6 +39,7 @@ mod page;
 mod receipt;
 mod round;
 mod snapshot_receipt;
+mod gain;
 mod tag;
 mod time;
 mod time_word;
@@ -51,6 +52,7 @@ mod validate;
 mod version;
 mod view;
 
+pub use gain::Gain;
 pub use account::*;
 pub use account_proof::*;
 pub use account_receipt::*;

@@ -4,7 +4,7 @@
 //! clock, and honest duplicates lose in the queue without paying.
 
 use headwater_format::{
-    Certificate, FuelEntry, HeadOnLedger, HeadView, Manifest, Operation, Phase, Rank,
+    Certificate, FuelEntry, Gain, HeadOnLedger, HeadView, Header, Manifest, Operation, Phase, Rank,
     UNBROKEN_RUN_BLOCKS,
 };
 use headwater_mutants::mutant;
@@ -77,6 +77,10 @@ impl Disputes {
             Phase::Closed { blocks_left, .. } => blocks_left,
         };
         let certificate = higher?;
+        let headers = [&on_ledger.certificate.header, &certificate.header];
+        // The last fee waits for as long as is safe, as more fuel or a better certificate may come.
+        let can_spare = can_spare
+            || (blocks_left <= SAFE_TURN_BLOCKS && is_worth_the_last_fee(headers, context, offering));
         let (first, is_due) = if knows.own.is_some_and(|own| on_ledger.accepts(own)) {
             // Whoever has only one fee left had better save the money than hasten its theft.
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
@@ -92,7 +96,7 @@ impl Disputes {
             let Some(turn) = turn.filter(|&turn| is_time[turn]) else {
                 // From here on, each block of waiting lets a shallower rollback erase the contest.
                 let is_due = blocks_left < SAFE_TURN_BLOCKS
-                    && pays_for_itself(certificate, on_ledger, context, offering);
+                    && pays_for_itself(headers, context, offering);
                 return is_due.then(|| Operation::Contest { certificate: certificate.clone() });
             };
             (&mut self.shown[turn], can_spare)
@@ -104,19 +108,25 @@ impl Disputes {
     }
 }
 
+/// What a contest would gain the member. None for a watchtower, which does not know whose it is.
+fn own_gain(headers: [&Header; 2], context: &Context, offering: &Offering) -> Option<Gain> {
+    let funds = context.manifest.funds_of(&offering.closers.first()?.public())?;
+    Some(context.manifest.gain(&funds, headers, context.fees.dispute_fee))
+}
+
 /// Whether a contest would gain the member more than its fee, so that no liar can drain it that way.
-fn pays_for_itself(
-    certificate: &Certificate,
-    on_ledger: &HeadOnLedger,
-    context: &Context,
-    offering: &Offering,
-) -> bool {
-    let member = offering.closers.first().and_then(|key| context.manifest.funds_of(&key.public()));
-    let (headers, fee) =
-        ([&on_ledger.certificate.header, &certificate.header], context.fees.dispute_fee);
-    member
-        .is_some_and(|member| !context.manifest.worth_contesting(&member, headers, fee).is_empty())
-        && offering.can_spare(Job::Dispute, &context.fuel, fee.saturating_mul(FEES_BETWEEN_TURNS))
+fn pays_for_itself(headers: [&Header; 2], context: &Context, offering: &Offering) -> bool {
+    let fees = context.fees.dispute_fee.saturating_mul(FEES_BETWEEN_TURNS);
+    own_gain(headers, context, offering) > Some(Gain::Small)
+        && offering.can_spare(Job::Dispute, &context.fuel, fees)
+}
+
+/// `Settle` has no deadline, and anyone can pay for it. What a contest would gain is lost for good.
+fn is_worth_the_last_fee(headers: [&Header; 2], context: &Context, offering: &Offering) -> bool {
+    let (manifest, fee) = (context.manifest, context.fees.dispute_fee);
+    let members = manifest.at(headers[1].edition()).members.iter();
+    let anyones = || members.map(|it| manifest.gain(&it.keys.funds, headers, fee)).max();
+    own_gain(headers, context, offering).or_else(anyones) > Some(Gain::Small)
 }
 
 /// If it is enough, each dispute that remains can be built: one may spend every entry of the view.

@@ -2,7 +2,6 @@ mod files;
 mod search;
 mod turns;
 
-use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -10,6 +9,7 @@ use headwater_files::read_key;
 use headwater_format::Sum;
 use headwater_tower::{Exit, Forecast, Step};
 use serde_json::json;
+use tokio::sync::watch;
 
 use super::client::LedgerArgs;
 use crate::output::Output;
@@ -81,9 +81,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 "this closes the head for every member, for good: add --yes to go ahead"
             );
         }
-        let (mut reported, blocks_left) = (None, Cell::new(forecast.blocks_until_paid));
+        let (mut reported, blocks_left) = (None, watch::Sender::new(forecast.blocks_until_paid));
         let report = |now: &Forecast| {
-            blocks_left.set(now.blocks_until_paid.saturating_sub(1));
+            blocks_left.send_replace(now.blocks_until_paid.saturating_sub(1));
             let news =
                 (now.phase.clone(), now.blocks_until_final / REPORT_BLOCKS, now.fuel < now.fees);
             if reported.replace(news.clone()) != Some(news) {
@@ -101,7 +101,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let paid = tokio::select! {
             paid = exit.run(search.subscribe(), report) => paid?,
-            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, &blocks_left) => never,
+            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, blocks_left.subscribe()) => never,
         };
         print_payout(&paid, search.highest_seen(), out);
         Ok(())

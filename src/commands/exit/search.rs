@@ -8,14 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use headwater_client::Client;
-use headwater_format::{Certificate, Manifest, PublicKey};
+use headwater_format::{Certificate, Gain, Manifest, PublicKey};
 use headwater_guard::supersedes;
 use headwater_http::{ServiceUrl, Token};
 use headwater_tower::{Best, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
-use super::turns::Turns;
+use super::turns::{Moment, Turns};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -139,31 +139,45 @@ impl Search {
         &self,
         (member, known): (PublicKey, &KnownManifest),
         block_ms: u64,
-        blocks_left: &Cell<u64>,
+        mut blocks_left: watch::Receiver<u64>,
     ) -> ! {
-        let ask = async |source: &Source| {
-            let manifest = known.get();
-            let fee = manifest.terms.dispute_fee;
-            if let Ok(new) = source.best().await {
-                let mut shown = source.shown.borrow_mut();
-                if supersedes(&new, shown.as_ref(), &manifest) == Ok(true) {
-                    *shown = Some(new);
-                }
-            }
+        let heed = |source: &Source, blocks_left| {
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
-            let gains =
-                manifest.worth_contesting(&member, [&self.best().header, &shown.header], fee);
-            if let Some(turns) = source.turns.get().take(&gains, &manifest.terms, blocks_left.get())
+            let manifest = known.get();
+            let (terms, has_assets) = (manifest.terms, !manifest.assets.is_empty());
+            let gain = match shown.header.last {
+                // It settles the head at once, with no contest.
+                true => Gain::OverFee,
+                false => manifest.gain(&member, [&self.best().header, &shown.header], terms.dispute_fee),
+            };
+            if let Some(turns) = source.turns.get().take(gain, Moment { terms, blocks_left, has_assets })
                 && self.found.consider(shown).unwrap_or(false)
             {
                 source.turns.set(turns);
             }
         };
-        loop {
-            tokio::time::sleep(Duration::from_millis(block_ms)).await;
-            self.found.learn(&known.get());
-            join_all(self.sources.iter().map(ask)).await;
-        }
+        let latest = blocks_left.clone();
+        let keep_asking = async |source: &Source| {
+            loop {
+                tokio::time::sleep(Duration::from_millis(block_ms)).await;
+                if let Ok(new) = source.best().await {
+                    let mut shown = source.shown.borrow_mut();
+                    if supersedes(&new, shown.as_ref(), &known.get()) == Ok(true) {
+                        *shown = Some(new);
+                    }
+                }
+                heed(source, *latest.borrow());
+            }
+        };
+        // Turns come with the blocks, so that no slow source makes another miss one.
+        let follow_blocks = async {
+            while blocks_left.changed().await.is_ok() {
+                self.found.learn(&known.get());
+                self.sources.iter().for_each(|source| heed(source, *latest.borrow()));
+            }
+        };
+        tokio::join!(join_all(self.sources.iter().map(keep_asking)), follow_blocks);
+        std::future::pending().await
     }
 }

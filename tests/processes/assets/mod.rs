@@ -1,6 +1,7 @@
 //! Other assets than the coin, and offers, from the ledger to a statement.
 
 mod commands;
+mod liars;
 mod offers;
 mod records;
 mod rescues;

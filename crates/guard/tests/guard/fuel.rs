@@ -193,6 +193,35 @@ fn a_last_fee_goes_to_the_first_contest_rather_than_to_settling_a_theft() {
 }
 
 #[test]
+fn the_fee_for_settle_goes_to_a_later_contest_only_if_that_gains_more() {
+    let fee = testkit::terms().dispute_fee;
+    for (is_own, is_tower) in [(true, false), (false, false), (false, true)] {
+        for gain in [fee, fee + 1] {
+            let mut world = alone_with(&[fee, fee]);
+            let head = &mut world.heads[0];
+            let key = head.members[1].fuel.clone();
+            head.members[1].own = (!is_own).then(|| head.best.clone());
+            if is_tower {
+                let manifest = head.script.manifest.clone();
+                head.members[1].guard = headwater_guard::Guard::new(manifest, key.clone(), None);
+            }
+            close_on_best(&mut world);
+            world.heads[0].certify();
+            world.run(WINDOW / 2 + 2);
+            world.heads[0].script.pay(0, 1, gain);
+            world.heads[0].certify();
+            world.run(WINDOW);
+            assert_eq!(world.are_all_settled(), gain == fee);
+            if gain > fee {
+                world.grant(&key, &[fee]);
+                world.run_until(2, World::are_all_settled);
+                world.assert_all_paid_by_best();
+            }
+        }
+    }
+}
+
+#[test]
 fn neither_a_close_nor_routine_work_spends_the_fee_for_settle() {
     let fee = testkit::terms().dispute_fee;
     let mut world = alone_with(&[fee / 20; 20]);

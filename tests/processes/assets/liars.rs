@@ -1,0 +1,82 @@
+//! Getting assets out of a head with a source that lies.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use axum::routing::get;
+use axum::{Json, Router};
+use headwater_devnet::wait_for;
+use headwater_ledger_net::BY_HAND_BLOCK_MS;
+
+use super::*;
+
+async fn serve(routes: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
+    let market @ Market { net, folder, .. } = &Market::new().await;
+    let (client, mut kits) = (net.client(member(1)).unwrap(), Vec::new());
+    for _ in 0..5 {
+        market.pay(&format!("pay {} 0.01 --asset EUR", net.address(member(1)))).unwrap();
+        kits.push(client.exit_kit().await.unwrap());
+    }
+    net.members().for_each(|(_, process)| process.kill());
+    kits[0].write(&folder.join("old.json")).unwrap();
+    let numbers = Vec::from_iter(kits.iter().map(|it| it.certificate.number()));
+    let [shown, asked] = [0; 2].map(|it| Arc::new(AtomicUsize::new(it)));
+    let (showing, counting) = (shown.clone(), asked.clone());
+    let answer = async move || {
+        counting.fetch_add(1, SeqCst);
+        Json(kits[showing.load(SeqCst)].clone())
+    };
+    let url = serve(Router::new().route("/v1/exit-kit", get(answer))).await;
+
+    let (ledger, admin) = (net.ledger_client(), net.ledger_admin().unwrap());
+    let fees = async || ledger.supply(Asset::COIN).await.unwrap().fees;
+    let head = async || ledger.head(net.plan().manifests[0].head_id()).await.unwrap().unwrap();
+    // The command takes its pace from the ledger at its start. The flood keeps its close out till then.
+    admin.flood(headwater_ledger_net::Flood { fee: u64::MAX, blocks: u64::MAX }).await.unwrap();
+    let exit = format!(
+        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --ledger {2} \
+         --ask-node {url},{1}/token",
+        folder.display(),
+        net.folder(member(1)).display(),
+        net.plan().ledger_url()
+    );
+    let exit = background(&Vec::from_iter(exit.split_whitespace()), &folder.join("exit.log"));
+    wait_for_log(&exit, "blocks to go").await;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    admin.flood(Default::default()).await.unwrap();
+    let before = fees().await;
+    let mine_a_dispute = async |kit: usize| {
+        let is_offered = || async {
+            anyhow::ensure!(ledger.info().await?.queued > 0, "nothing is offered");
+            Ok(())
+        };
+        while head().await.certificate.number() < numbers[kit] {
+            wait_for(Some(&exit), is_offered).await.unwrap();
+            admin.mine(1).await.unwrap();
+        }
+    };
+    mine_a_dispute(0).await;
+    let window = net.plan().spec.terms.window_blocks;
+    for (kit, blocks_left) in [(1, window), (2, window / 2), (3, 15), (4, 4)] {
+        shown.store(kit, SeqCst);
+        let seen_at = asked.load(SeqCst) + 2;
+        let is_seen = || async {
+            anyhow::ensure!(asked.load(SeqCst) >= seen_at, "it has stopped asking");
+            Ok(())
+        };
+        wait_for(Some(&exit), is_seen).await.unwrap();
+        admin.mine(head().await.blocks_left.unwrap() - blocks_left).await.unwrap();
+        if kit % 2 == 0 {
+            mine_a_dispute(kit).await;
+        }
+    }
+    assert_eq!((fees().await - before) / u128::from(net.plan().spec.terms.dispute_fee), 1 + 2);
+}
