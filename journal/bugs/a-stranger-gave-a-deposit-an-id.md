@@ -11,10 +11,12 @@
 
 **Fix.** Every deposit that the command drafts has a tag, which is random if there is no id. Its change names that tag.
 
-**Still open** for a deposit with no change, with or without an id, and for those that 0.8.0 made or prepared.
+**Second fix,** for deposits with no change, and those of 0.8.0. Nobody has the payer's signature before the payer offers it. So the ledger keeps the tag that it first saw on a deposit, in its queue or in a block, and no rollback changes that.
+The command knows its own deposit by the ledger's list for its tag, and no longer by the block's witness. An old journal replays under the old rule, so no past deposit changes its id.
 
-**Options.** Neither was built. If the command took any copy for its own, two like deposits under different ids would both succeed on one payment: the honest copy of `feb` and the stranger's are the same bytes. If every deposit had to leave change, nobody could deposit all that they have. A full fix needs signed bytes in the deposit itself, which changes the format.
+**Options not taken.** If the command took any copy for its own, two like deposits under different ids would both succeed on one payment. If every deposit had to leave change, nobody could deposit all that they have.
+Signed bytes in the deposit would change the format, which 0.8.0's nodes read in their views, and would not help 0.8.0's deposits.
 
-**Cost.** A deposit with change and no id has 20 more bytes, one more witness, and its own tag in the ledger's index.
+**Cost.** A deposit with change and no id has 20 more bytes and one more witness. The ledger must be upgraded. It keeps about 100 bytes for each of the last 65,536 such offers that no block took, and for each such deposit until it is archived.
 
-**Test.** `a_stranger_cannot_give_an_id_to_a_deposit_that_has_none`, which failed before the fix. Expected to fail: `a_swapped_deposit_with_no_change_is_not_called_failed` and `nor_that_of_a_deposit_with_no_change`.
+**Tests.** `tests/processes/deposit_tags.rs`, all of which failed before their fixes, and `a_deposit_keeps_its_first_tag_in_a_fork_the_queue_and_the_archive`.

@@ -66,23 +66,17 @@ async fn a_stranger_cannot_give_an_id_to_a_deposit_that_has_none() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a deposit with no change can lose its id")]
 async fn nor_that_of_a_deposit_with_no_change() {
-    let counts = after_a_swap(1001, "--id jan").await.counts;
-    assert!(counts == [1, 0], "known issue: a deposit with no change can lose its id");
+    assert_eq!(after_a_swap(1001, "--id jan").await.counts, [1, 0]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a swapped deposit is said not to be made")]
 async fn a_swapped_deposit_with_no_change_is_not_called_failed() {
     let swapped = after_a_swap(1001, "--id jan").await;
     swapped.net.change_pace(100).await.unwrap();
     let ended = || async { swapped.deposit.exit_status().context("it runs") };
     let status = wait_for(None, ended).await.unwrap();
     let said = std::fs::read_to_string(swapped.deposit.log()).unwrap();
-    assert!(
-        !said.contains("nothing was deposited"),
-        "known issue: a swapped deposit is said not to be made"
-    );
+    assert!(!said.contains("nothing was deposited"), "{said}");
     assert!(status.success(), "{said}");
 }

@@ -15,7 +15,11 @@ impl Transfer {
     /// The one that its change names, or else its last witness's key. None unless it is a deposit.
     pub fn deposit_tag(&self) -> Option<PublicKey> {
         let Operation::Deposit(_) = self.body.operation.as_deref()? else { return None };
+        self.named_tag().or(self.witnesses.last().map(|it| it.key))
+    }
+
+    pub fn named_tag(&self) -> Option<PublicKey> {
         let named = |it: &Output| it.reference.strip_prefix(PREFIX)?.try_into().ok().map(PublicKey);
-        self.body.outputs.iter().find_map(named).or(self.witnesses.last().map(|it| it.key))
+        self.body.outputs.iter().find_map(named)
     }
 }

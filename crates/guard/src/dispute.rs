@@ -80,7 +80,8 @@ impl Disputes {
         let headers = [&on_ledger.certificate.header, &certificate.header];
         // The last fee waits for as long as is safe, as more fuel or a better certificate may come.
         let can_spare = can_spare
-            || (blocks_left <= SAFE_TURN_BLOCKS && is_worth_the_last_fee(headers, context, offering));
+            || (blocks_left <= SAFE_TURN_BLOCKS
+                && is_worth_the_last_fee(headers, context, offering));
         let (first, is_due) = if knows.own.is_some_and(|own| on_ledger.accepts(own)) {
             // Whoever has only one fee left had better save the money than hasten its theft.
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
@@ -95,8 +96,8 @@ impl Disputes {
             let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger));
             let Some(turn) = turn.filter(|&turn| is_time[turn]) else {
                 // From here on, each block of waiting lets a shallower rollback erase the contest.
-                let is_due = blocks_left < SAFE_TURN_BLOCKS
-                    && pays_for_itself(headers, context, offering);
+                let is_due =
+                    blocks_left < SAFE_TURN_BLOCKS && pays_for_itself(headers, context, offering);
                 return is_due.then(|| Operation::Contest { certificate: certificate.clone() });
             };
             (&mut self.shown[turn], can_spare)

@@ -21,7 +21,7 @@ use crate::tables::{Tables, is_from_the_disk, look_up};
 pub(crate) const FOLDER: &str = "headwater-cache";
 const SNAPSHOT_FILE: &str = "snapshot";
 /// Keys the snapshot's checksum. Change it in a release that encodes the ledger's memory or rows otherwise.
-const LAYOUT: &str = "headwater ledger cache 3";
+const LAYOUT: &str = "headwater ledger cache 4";
 const PRINT_BYTES: u64 = 64 << 10;
 
 /// The cache may then have blocks that nothing else has, so only an operator removes it.

@@ -227,7 +227,7 @@ impl LedgerClient {
         self.get(&format!("deposits/{id}")).await
     }
 
-    /// The deposits from this address, made or queued, whose last witness is `tag`.
+    /// The deposits from this address, made or queued, that the ledger has under `tag`.
     pub async fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Answer<Vec<Transfer>> {
         self.get(&format!("addresses/{from}/deposits/{tag}")).await
     }

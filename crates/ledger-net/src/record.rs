@@ -43,6 +43,8 @@ pub(crate) enum Record {
         code: String,
         decimals: u8,
     },
+    /// The calls before this were made under older rules than [`Rules::V5`].
+    UpgradedToV5,
 }
 
 pub(crate) struct Replayed {
@@ -87,6 +89,7 @@ impl Replayed {
                 ledger.hold_windows(if ms > 0 { Held::All } else { Held::NONE });
             }
             Record::UpgradedToV4 => ledger.upgrade(Rules::V4),
+            Record::UpgradedToV5 => ledger.upgrade(Rules::V5),
             Record::WindowsHeld(heads) => _ = ledger.hold_windows(Held::These(heads)),
             Record::Time(time_ms) => {
                 let passed_ms = time_ms.saturating_sub(ledger.time_ms());

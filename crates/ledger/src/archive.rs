@@ -146,7 +146,7 @@ impl Ledger {
             for included in &block.transactions {
                 let (id, transfer) = (included.id, &included.transfer);
                 put(Key::TransferHeight(id), encode(&block.height));
-                if let Some(tag) = transfer.deposit_tag() {
+                if let Some(tag) = self.state.tag_of(id, transfer) {
                     put(Key::Tagged(tag, id), encode(&id));
                 }
             }
@@ -185,6 +185,8 @@ impl Ledger {
         self.grants = Vec::new();
         let state = &mut self.state;
         deposits.iter().for_each(|id| _ = state.deposits.remove(id));
+        let stays = |id: &_| state.transfer_heights.get(id).is_none_or(|height| *height >= below);
+        state.first_tags.included.retain(|id, _| stays(id));
         state.transfer_heights.retain(|_, height| *height >= below);
         state.tagged_deposits.retain(|(_, id)| state.transfer_heights.contains_key(id));
         state.events.retain(|(_, height, _), _| *height >= below);

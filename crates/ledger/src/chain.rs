@@ -30,8 +30,10 @@ pub enum Rules {
     /// Routine operations exclude each other only through what they have done in a block. But a
     /// certificate may list a withdrawal other than as it was paid.
     V3,
-    #[default]
+    /// A certificate lists withdrawals as they were paid. But a rollback can change a deposit's tag.
     V4,
+    #[default]
+    V5,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -100,6 +102,7 @@ impl Ledger {
     pub fn upgrade(&mut self, rules: Rules) {
         self.state.rules = rules;
         self.queue.exempt_disputes();
+        self.note_open_tags();
     }
 
     pub fn config(&self) -> Config {

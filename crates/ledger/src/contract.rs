@@ -112,7 +112,7 @@ impl Plan {
         if let Some(index) = self.page {
             state.add_paid_page(head, index);
         }
-        state.tagged_deposits.extend(transfer.deposit_tag().map(|tag| (tag, id)));
+        state.note_included_tag(id, &transfer);
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
         for (id, record) in self.deposits {
             // Made only now, as a waiting transfer is planned in every block.

@@ -11,6 +11,7 @@ mod chain;
 mod config;
 mod contract;
 mod error;
+mod first_tags;
 mod fork;
 mod listed;
 mod mining;

@@ -93,12 +93,14 @@ impl Ledger {
             return Ok(offered);
         }
         self.plan(&verified.0)?;
+        let (id, transfer) = (verified.0.id, verified.transfer().clone());
         self.queue.insert(
             verified,
             &self.state,
             self.config.queue_tx as usize,
             self.state.rules,
         )?;
+        self.note_queued_tag(id, &transfer);
         Ok(Offered::Queued)
     }
 

@@ -53,6 +53,7 @@ struct Waiting {
     verified: Verified,
     /// None if it takes no room.
     eviction_rank: Option<Rank>,
+    tag: Option<PublicKey>,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -63,7 +64,7 @@ pub(crate) struct Queue {
     evictable: BTreeMap<Rank, Rank>,
     by_id: BTreeMap<TransferId, Rank>,
     by_place: BTreeMap<Place, Rank>,
-    /// Deposits, by their last witness.
+    /// Deposits, by their tags.
     #[borsh(skip)]
     by_tag: BTreeSet<(PublicKey, Rank)>,
     arrivals: u64,
@@ -72,10 +73,7 @@ pub(crate) struct Queue {
 
 impl Queue {
     fn index_tags(&mut self) {
-        let tags = self
-            .waiting
-            .iter()
-            .filter_map(|(rank, it)| it.verified.0.transfer.deposit_tag().zip(Some(*rank)));
+        let tags = self.waiting.iter().filter_map(|(rank, it)| it.tag.zip(Some(*rank)));
         self.by_tag = tags.collect();
     }
 
@@ -192,10 +190,11 @@ impl Queue {
         let rank = Rank { fee: Reverse(candidate.fee()), arrival: self.arrivals };
         let eviction_rank = eviction_fee.map(|fee| Rank { fee: Reverse(fee), ..rank });
         self.by_id.insert(candidate.id, rank);
-        self.by_tag.extend(candidate.transfer.deposit_tag().zip(Some(rank)));
+        let tag = state.tag_of(candidate.id, &candidate.transfer);
+        self.by_tag.extend(tag.zip(Some(rank)));
         self.evictable.extend(eviction_rank.zip(Some(rank)));
         self.by_place.extend(places(candidate, rules).map(|place| (place, rank)));
-        self.waiting.insert(rank, Waiting { verified, eviction_rank });
+        self.waiting.insert(rank, Waiting { verified, eviction_rank, tag });
         Ok(())
     }
 
@@ -207,9 +206,9 @@ impl Queue {
     }
 
     fn remove(&mut self, rank: Rank) -> Option<Verified> {
-        let Waiting { verified, eviction_rank } = self.waiting.remove(&rank)?;
+        let Waiting { verified, eviction_rank, tag } = self.waiting.remove(&rank)?;
         self.by_id.remove(&verified.0.id);
-        if let Some(tag) = verified.0.transfer.deposit_tag() {
+        if let Some(tag) = tag {
             self.by_tag.remove(&(tag, rank));
         }
         if let Some(rank) = eviction_rank {

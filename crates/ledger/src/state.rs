@@ -179,8 +179,9 @@ pub(crate) struct State {
     pub deposits: BTreeMap<DepositId, DepositRecord>,
     /// Each head's open deposits, by the height that made them.
     pub open_deposits: BTreeSet<(HeadId, u64, DepositId)>,
-    /// Each deposit that was ever in a block, by its last witness. No rollback takes one out.
+    /// Each deposit that was ever in a block, by its tag. No rollback takes one out.
     pub tagged_deposits: BTreeSet<(PublicKey, DepositId)>,
+    pub first_tags: crate::first_tags::FirstTags,
     /// By head and deposit number.
     pub absorptions: BTreeMap<(HeadId, u64), Absorption>,
     pub events: BTreeMap<EventKey, EventKind>,

@@ -7,25 +7,28 @@ use headwater_format::{Address, DepositId, Operation, PublicKey, Transfer, Trans
 
 use crate::archive::{Key, Retired};
 use crate::state::DepositRecord;
-use crate::{Block, DepositState, Ledger, OfferError, Verified};
+use crate::{Block, DepositState, Included, Ledger, OfferError, Verified};
 
 /// A payer, and its tag.
 type Tag = (Address, PublicKey);
 
-/// Whether it is a deposit that the payer has signed, that would be refunded to it or to its owner,
-/// and that has the tag.
-fn is_tagged(transfer: &Transfer, (from, tag): Tag) -> bool {
+/// Whether it is a deposit that the payer has signed, and that would be refunded to it or to its owner.
+fn is_from(transfer: &Transfer, from: Address) -> bool {
     let (refunds, operation) =
         ([from, Address::owner_only(from.owner)], transfer.body.operation.as_deref());
-    transfer.deposit_tag() == Some(tag)
-        && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
+    transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
         && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
 }
 
-fn tagged_in(blocks: impl Iterator<Item = Arc<Block>>, tag: Tag) -> Vec<Arc<Transfer>> {
+fn tagged_in(
+    blocks: impl Iterator<Item = Arc<Block>>,
+    from: Address,
+    has_tag: impl Fn(&Included) -> bool,
+) -> Vec<Arc<Transfer>> {
     let mut by_id = BTreeMap::new();
     for block in blocks {
-        let wanted = block.transactions.iter().filter(|it| is_tagged(&it.transfer, tag));
+        let wanted =
+            block.transactions.iter().filter(|it| has_tag(it) && is_from(&it.transfer, from));
         by_id.extend(wanted.map(|included| (included.id, included.transfer.clone())));
     }
     by_id.into_values().collect()
@@ -37,13 +40,14 @@ pub struct OldBlocks(Retired);
 
 impl OldBlocks {
     pub fn tagged_deposits(&self, tag: Tag) -> Vec<Arc<Transfer>> {
-        let ids = self.0.tagged(tag.1).into_iter();
+        let ids = BTreeSet::from_iter(self.0.tagged(tag.1));
         let heights: BTreeSet<u64> =
-            ids.filter_map(|id| self.0.require(Key::TransferHeight(id))).collect();
+            ids.iter().filter_map(|&id| self.0.require(Key::TransferHeight(id))).collect();
         // The archive may have later ones already, which are in memory too.
         tagged_in(
             heights.range(..self.0.blocks).filter_map(|&height| self.0.require(Key::Block(height))),
-            tag,
+            tag.0,
+            |it| ids.contains(&it.id),
         )
     }
 
@@ -79,10 +83,14 @@ impl Ledger {
         let ids = self.state.tagged_deposits.range(ids);
         let heights: BTreeSet<_> =
             ids.filter_map(|(_, id)| self.state.transfer_heights.get(id)).collect();
-        let mut found = tagged_in(heights.into_iter().filter_map(|it| self.block(*it)), tag);
-        let queued = self.queue.tagged(tag.1).map(|it| &it.transfer);
-        let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
-        found.extend(queued.chain(returning).filter(|it| is_tagged(it, tag)).cloned());
+        let has_tag = |id, transfer: &Transfer| self.state.tag_of(id, transfer) == Some(tag.1);
+        let blocks = heights.into_iter().filter_map(|it| self.block(*it));
+        let mut found = tagged_in(blocks, tag.0, |it| has_tag(it.id, &it.transfer));
+        let returning = self.orphans.iter().map(|orphan| &orphan.verified.0);
+        let coming = self.queue.tagged(tag.1).chain(returning);
+        let wanted =
+            coming.filter(|it| has_tag(it.id, &it.transfer) && is_from(&it.transfer, tag.0));
+        found.extend(wanted.map(|it| it.transfer.clone()));
         found
     }
 
@@ -90,7 +98,7 @@ impl Ledger {
     pub fn tags_of(&self, verified: &Verified) -> Vec<Tag> {
         let (candidate, inputs) = (&verified.0, &verified.transfer().body.inputs);
         let (Some(Operation::Deposit(terms)), Some(tag)) =
-            (candidate.operation(), candidate.transfer.deposit_tag())
+            (candidate.operation(), self.state.tag_of(candidate.id, &candidate.transfer))
         else {
             return Vec::new();
         };

@@ -277,18 +277,21 @@ impl Purse {
         Ok(self.ledger().deposit(id).await?.filter(|found| found.state != DepositState::Dropped))
     }
 
-    /// Whether the final block that made this deposit has this very copy of it. Outlasts outages.
+    /// Whether the ledger has this final deposit under this run's tag. Its block may show another,
+    /// which a stranger has put there. Outlasts outages.
     pub async fn is_own_copy(&self, transfer: &Transfer) -> bool {
-        let (id, ledger) = (transfer.id(), self.ledger());
-        let kept_copy = async || {
-            let height = ledger.deposit(id).await.ok()??.made_height;
-            let block = ledger.blocks(height).await.ok()?.into_iter().next()?;
-            block.transactions.into_iter().find(|it| it.id == id)
+        let is_listed = async || {
+            let mut listed = self.namesakes(transfer).await?;
+            // A journal's may be of a former address that this run was not told of.
+            if let Some((payer, tag)) = payer_of(transfer).zip(transfer.deposit_tag()) {
+                listed.extend(self.ledger().tagged_deposits(&payer, tag).await?);
+            }
+            anyhow::Ok(listed.iter().any(|it| it.id() == transfer.id()))
         };
         while may_share_id(transfer) {
-            match kept_copy().await {
-                Some(kept) => return kept.transfer.witnesses.last() == transfer.witnesses.last(),
-                None => sleep(RETRY_PAUSE).await,
+            match is_listed().await {
+                Ok(is_listed) => return is_listed,
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
         true
@@ -507,6 +510,16 @@ pub fn bid(view: &HeadView, limit: u64) -> u64 {
 
 pub fn has_expired(transfer: &Transfer, view: &HeadView) -> bool {
     transfer.body.valid_until.is_some_and(|last| last <= view.last_final.height)
+}
+
+/// An address under which the ledger lists a signed deposit.
+fn payer_of(transfer: &Transfer) -> Option<Address> {
+    let Operation::Deposit(Deposit { refund, .. }) = transfer.body.operation.as_deref()? else {
+        return None;
+    };
+    let has_signed = transfer.witnesses.iter().any(|it| refund.is_spendable_by(&it.key));
+    let signer = transfer.witnesses.first().map(|it| it.key);
+    Some(if has_signed { *refund } else { Address::new(refund.owner, signer) })
 }
 
 /// With no change there is no place for random bytes, so a like deposit has the same id.

@@ -149,9 +149,12 @@ impl Search {
             let gain = match shown.header.last {
                 // It settles the head at once, with no contest.
                 true => Gain::OverFee,
-                false => manifest.gain(&member, [&self.best().header, &shown.header], terms.dispute_fee),
+                false => {
+                    manifest.gain(&member, [&self.best().header, &shown.header], terms.dispute_fee)
+                }
             };
-            if let Some(turns) = source.turns.get().take(gain, Moment { terms, blocks_left, has_assets })
+            if let Some(turns) =
+                source.turns.get().take(gain, Moment { terms, blocks_left, has_assets })
                 && self.found.consider(shown).unwrap_or(false)
             {
                 source.turns.set(turns);

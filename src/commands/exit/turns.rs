@@ -71,7 +71,8 @@ mod tests {
     #[test]
     fn neither_kind_of_gain_uses_up_the_others_late_turns() {
         for change in 5..=180 {
-            let mixed = |early, late| contests(true, |left| if left > change { early } else { late });
+            let mixed =
+                |early, late| contests(true, |left| if left > change { early } else { late });
             let rising = mixed(Gain::Small, Gain::Unpriced);
             assert!(rising.contains(&change.min(15)) && rising.contains(&4), "{rising:?}");
             let falling = mixed(Gain::Unpriced, Gain::Small);

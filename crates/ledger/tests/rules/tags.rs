@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use headwater_format::Address;
-use headwater_ledger::{Archive, Rows, Shelf};
+use headwater_ledger::{Archive, Erased, Ledger, Rollback, Rows, Shelf, testkit};
 
 use crate::world::World;
 
@@ -51,4 +51,36 @@ fn an_old_block_is_read_once_for_all_its_deposits_and_without_the_ledger() {
     assert_eq!(archive.block_reads.load(Relaxed), 0);
     old.tagged_deposits(tag);
     assert_eq!(archive.block_reads.load(Relaxed), 1);
+}
+
+/// Its change names no tag, as in release 0.8.0.
+#[test]
+fn a_deposit_keeps_its_first_tag_in_a_fork_the_queue_and_the_archive() {
+    for was_in_a_block in [false, true] {
+        let mut world = World::new();
+        let body = world.transfer(1, world.head.deposit(0, 5, 100)).body;
+        let (payer, tags) =
+            (testkit::address(&world.payer), [0, 1].map(|it| testkit::key("tag", it)));
+        let [own, copy] = tags.each_ref().map(|tag| body.clone().sign([&world.payer, tag]));
+        let counts = |ledger: &Ledger| {
+            tags.each_ref().map(|it| (payer, it.public())).map(|tag| {
+                ledger.old_blocks().tagged_deposits(tag).len()
+                    + ledger.recent_tagged_deposits(tag).len()
+            })
+        };
+        world.mine(1);
+        world.ledger.offer(own).unwrap();
+        world.mine(was_in_a_block.into());
+        let erase = Rollback::new(1, Erased::Requeue);
+        let swap = Rollback { fork: vec![vec![copy.clone()]], ..erase.clone() };
+        for rollback in [swap, erase] {
+            world.ledger.roll_back(&rollback).unwrap();
+            assert_eq!(counts(&world.ledger), [1, 0]);
+        }
+        assert_eq!(*world.ledger.mine().transactions[0].transfer, copy);
+        world.mine(30);
+        let (retirement, rows) = world.ledger.plan_retirement();
+        world.ledger.retire(retirement, Arc::new(Counting { rows, block_reads: 0.into() }));
+        assert_eq!(counts(&world.ledger), [1, 0]);
+    }
 }
