@@ -11,10 +11,12 @@ both had dropped the warning. The running alarm follows a new fuel key, where it
 
 The first fix also counted announced manifests. A model tester saw that a stranger's head could then announce a firm's public card, and so bar its keys.
 
-**Still open.** Two amendments that are both approved before either is in force can share a key. `two_amendments_that_are_approved_at_once_bring_no_key_into_both_heads` is expected to fail.
-We reproduced that overlap on processes, and have found no fix yet. Until its turn, a manifest with a firm's key looks the same whether the firm or a stranger put it there. After the agreement, nothing may call an amendment off.
-It is the case of two heads that open at once, which no release could see. Both nodes raised the alarm. Both then closed together, with all their peers gone, and each was paid in full.
+**Second fix.** Two amendments that were both approved before either was in force could still share a key. Until its turn, a manifest with a firm's key looks the same whether the firm or a stranger put it there.
+So the keys themselves now say so: at an approval they sign a *pledge* to one head, and the ledger keeps only the first. A joiner pledges when a member calls it before approving. No rule of the contract reads pledges, so none can hold up an exit.
 
-**Cost.** Two questions to the ledger for each member, at each proposal and approval.
+**Options not taken.** A transaction would make each approval wait 11 blocks, and would spend from a new key's reserve. A file beside the key misses copies. Freeing the keys at a take-back is unsafe, as a sealed round can still bring agreement.
+A new head's keys are not pledged: a draft that never opens would hold its cards for ever. [Two that open at once](two-heads-on-one-fuel-key.md) raise the alarm.
 
-**Test.** `tests/processes/reused_keys.rs`.
+**Cost.** Two questions to the ledger for each member, at each proposal and approval, and one synced record there for new keys. A joiner must reach the ledger while members approve. The keys of a dropped amendment serve no other head until the next one, or the settlement.
+
+**Tests.** `tests/processes/reused_keys.rs` and `tests/processes/amending/shared_keys.rs`, whose first test failed before the second fix.

@@ -16,7 +16,7 @@ use headwater_http::retry::jittered;
 use headwater_http::{Endpoints, ServiceUrl, Token};
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
-    Offered, Revocation, Rollback, Supply, TransferStatus,
+    Offered, Pledge, Pledged, Revocation, Rollback, Supply, TransferStatus,
 };
 use headwater_lookout::{Stamp, Unusable};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -267,9 +267,14 @@ impl LedgerClient {
         Ok(self.head(id).await?.and_then(|head| head.withdrawal_is_final(number, own)))
     }
 
-    /// The heads that have not settled, and have `key` as a member's head key or fuel key.
+    /// The heads that have not settled, and have `key` as a member's head key or fuel key, or have its pledge.
     pub async fn heads_served_by(&self, key: PublicKey) -> Answer<Vec<HeadId>> {
         self.get(&format!("keys/{key}/heads")).await
+    }
+
+    /// Durable when it returns.
+    pub async fn pledge(&self, pledge: &Pledge) -> Answer<Pledged> {
+        self.ask(Method::POST, "pledges", |it| it.json(pledge)).await
     }
 
     /// None if it is spent, or was never made.

@@ -42,7 +42,7 @@ pub use generate::generate_chain;
 pub use headwater_ledger::{
     BY_HAND_BLOCK_MS, Block, Config, DepositState, DepositStatus, Diversion, EntryCursor,
     EntryPage, Erased, Flood, HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout,
-    PayoutReason, Rollback, Supply, TransferStatus, Violation,
+    PayoutReason, Pledge, Pledged, Rollback, Supply, TransferStatus, Violation,
 };
 pub use headwater_lookout::{Lookout, Now, Stamp, Unusable};
 pub use lease_file::LeaseFile;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Entry, Hash, HeadId, LedgerId, Transfer};
-use headwater_ledger::{Candidate, Config, Flood, Held, Ledger, Rollback, Rules};
+use headwater_ledger::{Candidate, Config, Flood, Held, Ledger, Pledge, Rollback, Rules};
 
 use crate::leases::lease_ms;
 
@@ -45,6 +45,7 @@ pub(crate) enum Record {
     },
     /// The calls before this were made under older rules than [`Rules::V5`].
     UpgradedToV5,
+    Pledged(Box<Pledge>),
 }
 
 pub(crate) struct Replayed {
@@ -90,6 +91,7 @@ impl Replayed {
             }
             Record::UpgradedToV4 => ledger.upgrade(Rules::V4),
             Record::UpgradedToV5 => ledger.upgrade(Rules::V5),
+            Record::Pledged(pledge) => _ = ledger.pledge(&pledge),
             Record::WindowsHeld(heads) => _ = ledger.hold_windows(Held::These(heads)),
             Record::Time(time_ms) => {
                 let passed_ms = time_ms.saturating_sub(ledger.time_ms());

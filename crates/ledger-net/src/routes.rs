@@ -15,7 +15,7 @@ use headwater_format::{
     decode, encode,
 };
 use headwater_http::{Token, bearer};
-use headwater_ledger::{Candidate, EntryCursor, Flood, Ledger, Rollback};
+use headwater_ledger::{Candidate, EntryCursor, Flood, Ledger, Pledge, Rollback};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -98,6 +98,7 @@ pub(crate) fn router(
         .route("/v1/supply", get(supply))
         .route("/v1/heads/{id}", get(head))
         .route("/v1/keys/{key}/heads", get(heads_served_by))
+        .route("/v1/pledges", post(pledge))
         .route("/v1/transfers/{id}", get(transfer))
         .route("/v1/deposits/{id}", get(deposit))
         .route("/v1/entries/{id}", get(entry))
@@ -205,6 +206,17 @@ async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
 
 async fn heads_served_by(State(app): Shared, Path(key): Path<PublicKey>) -> Reply {
     json(app.service.read(|ledger| ledger.heads_served_by(key))?)
+}
+
+async fn pledge(State(app): Shared, body: Bytes) -> Reply {
+    offload(&app, &app.audit_threads, move |app| {
+        let pledge: Pledge = parse(&body)?;
+        if !pledge.is_signed_for(app.service.read(Ledger::id)?) {
+            return Err(bad_request("both keys must sign a pledge, for this ledger"));
+        }
+        json(app.service.pledge(pledge)?)
+    })
+    .await
 }
 
 async fn transfer(State(app): Shared, Path(id): Path<TransferId>) -> Reply {

@@ -14,7 +14,8 @@ use headwater_format::{
     ViewQuery, encode,
 };
 use headwater_ledger::{
-    Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
+    Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Pledge, Pledged, Rollback,
+    Rules, Verified,
 };
 use headwater_lookout::Now;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
@@ -291,6 +292,15 @@ impl Service {
         self.commit(|ledger| {
             Ok((ledger.issue(&code, decimals)?, vec![Record::Issued { code, decimals }]))
         })
+    }
+
+    pub fn pledge(&self, pledge: Pledge) -> Result<Pledged, Failure> {
+        match self.read(|ledger| ledger.answer_without_change(&pledge))? {
+            Some(answer) => Ok(answer),
+            None => {
+                self.commit(|it| Ok((it.pledge(&pledge), vec![Record::Pledged(pledge.into())])))
+            }
+        }
     }
 
     pub fn faucet(&self, entries: Vec<Entry>) -> Result<Vec<EntryId>, Failure> {

@@ -11,6 +11,7 @@ use crate::archive::Retired;
 use crate::candidate::is_payable;
 use crate::error::require;
 use crate::fork::Orphan;
+use crate::pledges::Pledges;
 use crate::queue::Queue;
 use crate::state::{Change, Stage, State};
 use crate::window::{Held, run_windows};
@@ -46,6 +47,7 @@ pub struct Ledger {
     pub(crate) state: State,
     pub(crate) queue: Queue,
     pub(crate) orphans: VecDeque<Orphan>,
+    pub(crate) pledges: Pledges,
     pub(crate) retired: Retired,
     /// By height, from the first that is not retired. Block 0 is empty.
     pub(crate) blocks: Vec<Arc<Block>>,
@@ -81,6 +83,7 @@ impl Ledger {
             blocks: vec![Arc::new(Block::genesis(id))],
             fees: 0,
             undo: VecDeque::new(),
+            pledges: Pledges::default(),
             retired: Retired::default(),
             grants: Vec::new(),
             grant_count: 0,

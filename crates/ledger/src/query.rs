@@ -167,11 +167,12 @@ impl Ledger {
         }
     }
 
-    /// The heads that have not settled, and have `key` as a member's head key or fuel key. An announced
-    /// manifest does not count, as any head can announce another firm's card.
+    /// The heads that have not settled, and have `key` as a member's head key or fuel key, or have its
+    /// pledge. An announced manifest does not count, as any head can announce another firm's card.
     pub fn heads_served_by(&self, key: PublicKey) -> Vec<HeadId> {
         let all = (key, HeadId::default())..=(key, HeadId([u8::MAX; 32]));
-        self.state.by_key.range(all).map(|(_, id)| *id).collect()
+        let pledged = self.pledged_to(key).filter(|it| !self.state.by_key.contains(&(key, *it)));
+        self.state.by_key.range(all).map(|(_, id)| *id).chain(pledged).collect()
     }
 
     pub fn head(&self, id: HeadId) -> Option<HeadOnLedger> {

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 
 use crate::config::Directory;
 use crate::driver::Inputs;
+use crate::key_reuse::pledge_keys;
 use crate::link::{Addresses, GuestCondition, Identity, ReleaseCall, connect};
 use crate::{GroupConfig, Setup, TowerConfig};
 
@@ -212,8 +213,12 @@ impl Preparer {
             let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
         }
         if let Some(keys) = next_keys.or(Some(keys).filter(is_listed)) {
-            meet_joiners(&present, next.clone(), keys, &setup.directory).await?;
+            meet_joiners(&present, next.clone(), keys.clone(), &setup.directory).await?;
             self.require_fuel_of_joiners(&present, &next).await?;
+            // Last, as nothing takes a pledge back.
+            if present.members.iter().all(|it| [it.keys.head, it.keys.fuel] != keys.public()) {
+                ensure!(pledge_keys(&self.ledger, &next, &keys).await?, "pay the fuel key first");
+            }
         }
         self.membership.set_directory(setup.directory);
         Ok(())
@@ -258,18 +263,20 @@ async fn require_towers_reserve(
     require_reserve(ledger, next, fuel).await.context("the watchtower's fuel key")
 }
 
-/// A member calls a joiner before it approves. One whose watchtower could not pay for a dispute turns
-/// such calls away, as it would hold nothing at the turn. Once the join is announced, it takes all.
+/// A member calls a joiner before it approves, and the joiner then pledges its keys. It turns such
+/// calls away if they serve another head, or if its watchtower could not pay for a dispute, as it would
+/// hold nothing at the turn. Once the join is announced, it takes all.
 pub fn joiners_condition(
     seat: &Manifest,
-    tower: TowerConfig,
+    keys: NodeKeys,
+    tower: Option<TowerConfig>,
     ledger: LedgerClient,
 ) -> GuestCondition {
-    let given = Arc::new((seat.clone(), tower, ledger, AtomicBool::new(false)));
+    let given = Arc::new((seat.clone(), keys, tower, ledger, AtomicBool::new(false)));
     Arc::new(move || {
         let given = given.clone();
         Box::pin(async move {
-            let (seat, tower, ledger, is_announced) = &*given;
+            let (seat, keys, tower, ledger, is_announced) = &*given;
             if is_announced.load(Relaxed) {
                 return Ok(());
             }
@@ -278,6 +285,9 @@ pub fn joiners_condition(
                 is_announced.store(true, Relaxed);
                 return Ok(());
             }
+            // If there is no fuel, the caller finds that, and says how much to pay.
+            pledge_keys(ledger, seat, keys).await?;
+            let Some(tower) = tower else { return Ok(()) };
             require_towers_reserve(ledger, dearer(seat.at(seat.edition() - 1), seat), tower).await
         })
     })

@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use headwater_files::fingerprint;
 use headwater_format::{HeadId, Manifest};
+use headwater_head::NodeKeys;
 use headwater_http::failover::REPLY_TIMEOUT;
-use headwater_ledger_net::{LedgerClient, LedgerError, Stamp};
+use headwater_ledger_net::{LedgerClient, LedgerError, Pledge, Pledged, Stamp};
 
 /// For each question, where no answer is only a warning.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -51,6 +52,31 @@ pub async fn check_keys_unused(
 pub async fn require_new_keys_unused(ledger: &LedgerClient, next: &Manifest) -> Result<()> {
     let found = find_reuse(ledger, next, 0..next.members.len(), REPLY_TIMEOUT).await;
     found.context(CANNOT_CHECK)?.map_or(Ok(()), |reuse| Err(reuse.refusal()))
+}
+
+/// Sets `keys` aside for `next`, so that no other head takes them before that is in force. False if
+/// the fuel key must be paid first.
+pub(crate) async fn pledge_keys(
+    ledger: &LedgerClient,
+    next: &Manifest,
+    keys: &NodeKeys,
+) -> Result<bool> {
+    let member = crate::member_of(next, &keys.head, &keys.fuel)?;
+    let ledger = ledger.expecting(Stamp { ledger: next.ledger, final_height: 0 });
+    match ledger.pledge(&Pledge::new(next, [&keys.head, &keys.fuel])).await {
+        Ok(Pledged::Kept | Pledged::Needless) => Ok(true),
+        Ok(Pledged::NoFuel) => Ok(false),
+        Ok(Pledged::TooMany) => bail!("the fuel key has been on too many cards: make a new one"),
+        Ok(Pledged::Serves { key, head: other }) => {
+            let role = if key == keys.head.public() { "head" } else { "fuel" };
+            Err(Reuse { member, role, other }.refusal())
+        }
+        Err(LedgerError::Failed { status: 404, .. }) => {
+            tracing::warn!("the main ledger is too old to set the new keys aside for this head");
+            Ok(true)
+        }
+        Err(error) => Err(error).context(CANNOT_CHECK),
+    }
 }
 
 async fn find_reuse(

@@ -209,12 +209,13 @@ async fn start(
         stored.summary.best.as_ref().is_some_and(|it| it.header.edition() >= seat.edition());
     let joins =
         !has_turned && seat.at(seat.edition().saturating_sub(1)).member_funded_by(&funds).is_none();
-    let joiners_tower = config.tower.clone().filter(|_| joins);
+    let joiners_condition = joins.then(|| {
+        let keys = headwater_head::NodeKeys { head: head_key.clone(), fuel: fuel_key.clone() };
+        crate::amending::joiners_condition(&seat, keys, config.tower.clone(), ledger.clone())
+    });
     let identity = Identity::new(Arc::new(seat.clone()), member, head_key.clone(), incarnation)?
         .following(membership.agreed.subscribe())
-        .taking_guests_on(
-            joiners_tower.map(|it| crate::amending::joiners_condition(&seat, it, ledger.clone())),
-        );
+        .taking_guests_on(joiners_condition);
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
         tuning.relay_above_bytes_per_s = 0;

@@ -22,7 +22,6 @@ fn propose_shared_keys(net: &Net, firm: MemberId) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: two amendments share a key")]
 async fn two_amendments_that_are_approved_at_once_bring_no_key_into_both_heads() {
     let mut spec = spec(2);
     spec.heads.push(2);
@@ -54,5 +53,29 @@ async fn two_amendments_that_are_approved_at_once_bring_no_key_into_both_heads()
         run(&folder, &format!("amend fetch newest.json --manifest manifest.json {}", ledger(&net)));
         keys.push(read_manifest(&folder.join("newest.json")).unwrap().members[1].keys.fuel);
     }
-    assert!(keys[0] != keys[1], "known issue: two amendments share a key");
+    assert!(keys[0] != keys[1], "two amendments share a key");
+}
+
+#[tokio::test]
+async fn a_joiners_keys_serve_a_head_from_its_first_approval_also_after_the_ledgers_restart() {
+    let mut two_heads = spec(2);
+    two_heads.heads.push(2);
+    let (net, spare) = (Net::funded(two_heads).await, Plan::new(spec(2)).unwrap());
+    let [address, api] = [0, 1].map(|it| spare.member(member(it)).peer_address());
+    let folder = net.root().join("joiner");
+    std::fs::create_dir(&folder).unwrap();
+    let funds = run(&folder, "keygen funds.key");
+    let change = format!("--card {}", card(&folder, "", &address).display());
+    let approve = propose(&net, "next.json", &change);
+    let listed = format!("[peers]\n{} = \"{address}\"", text(&funds["public_key"]));
+    edit_settings(&net, 0, |it| it.replace("[peers]", &listed));
+    let _joiner = start_joiner(&net, &folder, &api, &[0, 1]).await;
+    at(&net, 0, &approve).unwrap();
+
+    net.ledger().unwrap().kill();
+    net.start_ledger().await.unwrap();
+    let other =
+        format!("amend propose next.json --manifest manifest.json {change} {}", ledger(&net));
+    let answer = try_run(&net.folder(MemberId { head: 1, member: 0 }), &other);
+    assert_refused(answer, "already serves head");
 }

@@ -9,6 +9,7 @@ mod funding;
 mod histories;
 mod limits;
 mod lists;
+mod pledges;
 mod queue;
 mod revocations;
 mod rivals;
