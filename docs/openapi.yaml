@@ -317,6 +317,18 @@ paths:
           description: The page, if the owner is on one
           content: { application/json: { schema: { $ref: "#/components/schemas/FanoutPage" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/pages/{number}:
+    get:
+      operationId: fanoutPageAt
+      summary: Get a page of owners who are not members, by its index
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/number"
+      responses:
+        "200":
+          description: The page, if there are that many
+          content: { application/json: { schema: { $ref: "#/components/schemas/FanoutPage" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/payments:
     get:
       operationId: payments

@@ -321,6 +321,10 @@ impl Client {
         self.json(self.get_in_asset(&format!("/v1/owners/{owner}/page"))).await
     }
 
+    pub async fn fanout_page_at(&self, index: u64) -> Result<FanoutPage, Error> {
+        self.json(self.get(&format!("/v1/pages/{index}"))).await
+    }
+
     /// The certificate of a saved snapshot.
     pub async fn snapshot(&self, number: u64) -> Result<Certificate, Error> {
         self.json(self.get(&format!("/v1/snapshots/{number}"))).await

@@ -142,6 +142,8 @@ pub enum Request {
     SnapshotReceipt {
         snapshot: u64,
     },
+    /// The `Fanout` page with this index.
+    PageAt(u64),
 }
 
 impl Request {

@@ -1,3 +1,4 @@
+mod asking;
 mod lists;
 
 use std::path::PathBuf;
@@ -5,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use headwater_claim::{Pages, newest, pay_all, pay_lists, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
-use headwater_format::{Address, Amounts, Asset, Manifest, PublicKey, SecretKey, Sum};
+use headwater_format::{Address, Amounts, Asset, Manifest, Page, PublicKey, SecretKey, Sum};
 use headwater_ledger_net::Views;
 use headwater_reconcile::Archive;
 use headwater_tower::describe;
@@ -103,33 +104,43 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         format!("the head is {phase}: a page can be claimed once the head's settlement is final")
     })?;
     let owner = args.owner.unwrap_or(payer.public());
-    let (mut found, units) = (Vec::new(), manifest.units());
-    if args.data.is_some() || archive.is_some() {
+    let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
+    let pay = async |views: &mut Views, pages: Vec<Page>| {
+        for page in &pages {
+            out.progress(format_args!(
+                "waiting until page {} is paid, and that is final",
+                page.index
+            ));
+            pay_page(views, page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
+        }
+        anyhow::Ok(pages)
+    };
+    let found = if args.data.is_some() || archive.is_some() {
         out.progress(format_args!("rebuilding the pages of snapshot {}", last.number()));
         let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref())?;
         if args.all {
             return claim_all(&mut views, &manifest, &pages, &payer, out).await;
         }
-        found.extend(units.iter().filter_map(|unit| pages.page_of(&owner, unit.asset)));
+        let own = manifest.units().into_iter().filter_map(|unit| pages.page_of(&owner, unit.asset));
+        pay(&mut views, in_order(own.collect())).await?
     } else {
         let client = args.node.client()?;
-        for unit in &units {
-            found.extend(client.in_asset(unit.asset).fanout_page(&owner).await?.page);
-        }
-    }
-    found.sort_by_key(|page| page.index);
-    found.dedup_by_key(|page| page.index);
+        let named = pay(&mut views, asking::named(&client, &last.header, &owner).await?).await?;
+        let hidden = asking::hidden(&client, &last.header, &owner, &named).await.with_context(|| {
+            format!(
+                "the {} pages that the member named are paid, but it does not show that {owner} has \
+                 no other: ask another member, or use --data or --archive",
+                named.len()
+            )
+        })?;
+        in_order([named, pay(&mut views, hidden).await?].concat())
+    };
     let leaves = found.iter().flat_map(|page| &page.owners).filter(|leaf| leaf.owner == owner);
     let owed: Amounts = leaves.map(|leaf| leaf.payout().value()).collect();
     let indexes: Vec<_> = found.iter().map(|page| page.index).collect();
     let first = indexes.first().filter(|_| !owed.is_empty()).with_context(|| {
         format!("{owner} has no page: it owned nothing in the head, or is a member and was paid with the others")
     })?;
-    let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
-    for page in &found {
-        out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
-        pay_page(&mut views, page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
-    }
     let (amount, assets, paid_to) =
         (owed.of(Asset::COIN), manifest.other_sums(&owed), Address::owner_only(owner));
     out.result(
@@ -140,6 +151,12 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         format_args!("paid {} to {paid_to}. The payout is final.", Sum::list(amount, &assets)),
     );
     Ok(())
+}
+
+fn in_order(mut pages: Vec<Page>) -> Vec<Page> {
+    pages.sort_by_key(|page| page.index);
+    pages.dedup_by_key(|page| page.index);
+    pages
 }
 
 async fn claim_all(

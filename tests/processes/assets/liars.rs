@@ -1,11 +1,13 @@
 //! Getting assets out of a head with a source that lies.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use axum::extract::{Path, RawQuery};
 use axum::routing::get;
 use axum::{Json, Router};
 use headwater_devnet::wait_for;
+use headwater_format::{Address, Output, SecretKey};
 use headwater_ledger_net::BY_HAND_BLOCK_MS;
 
 use super::*;
@@ -79,4 +81,51 @@ async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
         }
     }
     assert_eq!((fees().await - before) / u128::from(net.plan().spec.terms.dispute_fee), 1 + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_finds_the_page_that_a_member_denies() {
+    let market @ Market { net, folder, .. } = &Market::new().await;
+    let owners =
+        Vec::from_iter((0..256).map(|_| Address::owner_only(SecretKey::generate().public())));
+    for &owner in &owners {
+        net.pay(member(1), Output::new(3, owner)).await.unwrap();
+    }
+    // Its coin is on the first page, and these are on the second.
+    market.pay(&format!("pay {} 7 --asset BOND", owners[0])).unwrap();
+    let (manifest, owner) = (net.plan().manifests[0].clone(), owners[0].owner);
+    for (id, _) in net.members() {
+        net.client(id).unwrap().end(manifest.head_id()).await.unwrap();
+    }
+    let is_final = || async {
+        let header = net.ledger_client().settled_header(manifest.head_id()).await?;
+        header.ok_or(anyhow::anyhow!("it has not settled"))
+    };
+    wait_for(None, is_final).await.unwrap();
+
+    let client = net.client(member(0)).unwrap();
+    let mut pages = Vec::new();
+    for index in [0, 1, u64::MAX] {
+        pages.push(client.fanout_page_at(index).await.unwrap());
+    }
+    let (pages, withholds) = (Arc::new(pages), Arc::new(AtomicBool::new(true)));
+    let (named, is_withheld) = (pages.clone(), withholds.clone());
+    let of_owner = async move |RawQuery(query): RawQuery| {
+        Json(named[if query.is_some_and(|it| it != "asset=0") { 2 } else { 0 }].clone())
+    };
+    let by_index = async move |Path(index): Path<usize>| {
+        Json(pages[if is_withheld.load(SeqCst) { 2 } else { index }].clone())
+    };
+    let liar = Router::new()
+        .route("/v1/manifest", get(async move || Json(manifest.clone())))
+        .route("/v1/owners/{owner}/page", get(of_owner))
+        .route("/v1/pages/{number}", get(by_index));
+    let (url, ledger) = (serve(liar).await, net.plan().ledger_url());
+    let claim = format!(
+        "claim --key funds.key --owner {owner} --url {url} --token-file token --ledger {ledger}"
+    );
+    assert_fails(folder, &claim, "ask another member");
+    withholds.store(false, SeqCst);
+    let paid = run(folder, &claim);
+    assert_eq!([text(&paid["amount"]), text(&paid["assets"][0]["amount"])], ["3", "7"]);
 }

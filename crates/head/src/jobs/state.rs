@@ -153,7 +153,7 @@ pub(crate) fn read_cost(request: &Request) -> usize {
         Request::SubEntries { ref subs, .. } => 1 + subs.len() * MAX_SUB_ENTRIES / 4,
         Request::Records { ref addresses } => addresses.len().max(1),
         Request::Account { .. } => PROOF_COST,
-        Request::Page { .. } => headwater_format::limits::PAGE_OWNERS,
+        Request::Page { .. } | Request::PageAt(_) => headwater_format::limits::PAGE_OWNERS,
         _ => 0,
     }
 }
@@ -214,6 +214,7 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         Request::Holders { ref entries } => ReadValue::Holders(
             entries.iter().map(|id| Some(state.entry(id)?.entry.address)).collect(),
         ),
+        Request::PageAt(index) => ReadValue::Page(state.page(index)),
         Request::Page { owner, asset } => ReadValue::Page(state.page_of(&owner, asset)),
         Request::AccountBalance { account, asset } => {
             let (amount, entries) = state.account_balance(&account, asset);

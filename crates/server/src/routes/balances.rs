@@ -37,6 +37,7 @@ pub fn routes() -> Routes {
         .route("/v1/owners/{owner}/accounts", get(accounts))
         .route("/v1/owners/{owner}/offers", get(owner_offers))
         .route("/v1/owners/{owner}/page", get(fanout_page))
+        .route("/v1/pages/{number}", get(page_at))
 }
 
 pub fn horizon_route() -> Routes {
@@ -251,7 +252,15 @@ async fn fanout_page(
     Path(owner): Path<PublicKey>,
     InAsset(unit, _): InAsset,
 ) -> Result<Json<FanoutPage>> {
-    app.read(Request::Page { owner, asset: unit.asset }, |snapshot, value| {
+    read_page(State(app), Request::Page { owner, asset: unit.asset }).await
+}
+
+async fn page_at(app: Shared, Path(index): Path<u64>) -> Result<Json<FanoutPage>> {
+    read_page(app, Request::PageAt(index)).await
+}
+
+async fn read_page(State(app): Shared, request: Request) -> Result<Json<FanoutPage>> {
+    app.read(request, |snapshot, value| {
         let ReadValue::Page(page) = value else { return None };
         Some(Json(FanoutPage { snapshot, page }))
     })
