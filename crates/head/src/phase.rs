@@ -82,6 +82,10 @@ impl Lifecycle {
         self.halts.iter().any(|halt| matches!(halt, Halt::Diverged { round } if *round > reached))
     }
 
+    pub fn lacks_keys(&self) -> bool {
+        self.halts.contains(&Halt::LacksKeys)
+    }
+
     pub fn has_left(&self) -> bool {
         self.halts.contains(&Halt::Left)
     }
