@@ -11,9 +11,9 @@ It must be the oldest: fuel that came after a backup is unknown to it. We first 
 
 **Options not taken.** A secret amount has only some thousand values, and does nothing in a view that dust has filled. Spending all working fuel at once would make an owed header borrow from the reserve.
 
-**Still open.** A view does not say who made an entry. If the key's own fee for other work lands during the same restart as a stranger's coins, the view is that of a take-back, and the approval goes.
-`an_approval_outlasts_a_restart_with_both_a_strangers_coins_and_its_keys_own_fee` is expected to fail. It signs that fee itself, in the node's place.
+**Second fix.** If the key's own fee landed during the same restart as a stranger's coins, the view was still that of a take-back. So a view now also lists the small entries that the key has paid to itself, and nothing else passes for a trace.
+The first rule stays, for a ledger of 0.8.0 and for a key with over 64 such entries. Working out a trace's id from its payer would need no new ledger, but fails once that payer is younger than the backup.
 
-**Cost.** While an approval stands, each change of the fuel key's entries adds a record to the log.
+**Cost.** While an approval stands, each change of the fuel key's entries adds a record to the log. A view has 5 more bytes, and 40 for each such entry.
 
-**Tests.** The mutants `take-a-gift-for-a-trace` and `trace-from-any-fuel`.
+**Tests.** The mutants `take-a-gift-for-a-trace`, `trace-from-any-fuel` and `overlook-who-paid`.

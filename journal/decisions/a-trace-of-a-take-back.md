@@ -15,11 +15,9 @@ The log has the small entries that were there while the approval stood. A proces
 
 We first made every trace one coin. A test on processes then took an approval back, gave it again and killed the node, all within a block, and the old trace voided the new approval. So the amount counts the approvals for one edition, up to 9, and each heeds no lower one.
 
-A view lists only 64 entries, and a model tester hid a trace with a stranger's dust. So in a full view every entry counts, as the trace's change is new too. Under such dust, any fee that the key pays during a restart also voids the approval.
+A view lists only 64 entries, and a model tester hid a trace with a stranger's dust. So in a full view every entry counts, as the trace's change is new too. That let dust beside any fee void an approval, until [views said who had paid](../bugs/a-strangers-coins-void-an-approval.md).
 
 **What it cannot do.**
 
 - A node that reached neither the ledger nor all peers between the take-back and the restore has left nothing outside its disk. No rule can tell that from a restart.
 - The trace needs working fuel, and a block within two of the start.
-
-**A known issue.** A stranger's few coins [void an approval if the key has also spent](../bugs/a-strangers-coins-void-an-approval.md) since the log last saw it. Its operator must then approve again.

@@ -46,3 +46,6 @@ pub const MAX_NAMED_OFFERS: usize = 100;
 
 /// A view lists every deposit that the head could take, unless it lists at least this many.
 pub const SURELY_LISTED_DEPOSITS: usize = 240;
+
+/// The most that a fuel key pays itself, to show that an approval is taken back.
+pub const MAX_TRACE_AMOUNT: u64 = 9;

@@ -78,6 +78,10 @@ pub struct HeadView {
     pub events_after: u64,
     /// The highest number that a final block has given the head's header.
     pub final_number: u64,
+    /// The unspent entries of a few coins that the fuel key has paid itself, with their amounts. None
+    /// if the ledger does not say. They follow the view on the wire, as release 0.8.0 lacks them.
+    #[borsh(skip)]
+    pub own_traces: Option<Vec<(EntryId, u64)>>,
 }
 
 impl HeadView {

@@ -35,7 +35,7 @@ pub use crate::dispute::exit_fuel;
 pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, dearer, fuel_plan, pay_for, reserve_amount};
 pub use crate::rival::{Rival, rival};
 pub use crate::tower::{Unwanted, supersedes};
-pub use crate::trace::{MAX_TRACE_AMOUNT, may_have_traced, trace_payers, traces};
+pub use crate::trace::{may_have_traced, trace_payers, traces};
 
 /// What the guard's owner knows about the head.
 #[derive(Clone, Copy)]

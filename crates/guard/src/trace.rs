@@ -1,6 +1,7 @@
 //! A trace is a fuel entry of a few coins. A member leaves one when it takes an approval back, as no
 //! peer may be there to hear that, and its disk may be replaced by a backup.
 
+use headwater_format::limits::MAX_TRACE_AMOUNT;
 use headwater_format::{EntryId, FuelEntry, HeadView, Manifest};
 use headwater_mutants::mutant;
 
@@ -8,8 +9,6 @@ use crate::Context;
 use crate::bidding::{Waits, Work};
 use crate::fuel::{FuelSplit, MAX_FUEL_INPUTS, dispute_fee, spend};
 use crate::offering::{Job, Offering};
-
-pub const MAX_TRACE_AMOUNT: u64 = 9;
 
 pub(crate) fn is_trace(fuel: &FuelEntry) -> bool {
     fuel.entry.amount <= MAX_TRACE_AMOUNT

@@ -55,15 +55,18 @@ impl Call {
             version: Some(VIEW_VERSION),
             nonce: Some(rand::random()),
             time: Some(1),
+            traces: Some(1),
         };
         let request = self.request(Method::POST, "view").query(&asked).body(encode(request));
         let reply = self.send_unchecked(request.timeout(timeout)).await?;
         let mut rest = &reply[..];
-        let view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
+        let mut view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
         self.check(Stamp::of(&view), least)?;
         self.gateways.endpoints.set_block_ms(view.block_ms);
         // A ledger before 0.8.0 says no time. Its view will still do for a dispute.
-        let dates = decode::<(TipAge, u64)>(rest).ok().filter(|it| Some(it.0.nonce) == asked.nonce);
+        let dates = <(TipAge, u64)>::deserialize(&mut rest).ok();
+        view.own_traces = decode(rest).ok().flatten();
+        let dates = dates.filter(|it| Some(it.0.nonce) == asked.nonce);
         let (tip_age_ms, time_ms) = dates.map(|(age, time_ms)| (age.ms, time_ms)).unzip();
         Ok(Dated { view, tip_age_ms: tip_age_ms.flatten(), time_ms })
     }

@@ -167,6 +167,7 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     let mut reply = encode(&view);
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
     reply.extend(asked.time.iter().flat_map(|_| encode(&time_ms)));
+    reply.extend(asked.traces.iter().flat_map(|_| encode(&view.own_traces)));
     Ok(reply.into_response())
 }
 

@@ -105,6 +105,8 @@ pub(crate) struct ViewParameters {
     pub nonce: Option<u64>,
     /// Asks for the ledger's time after that.
     pub time: Option<u8>,
+    /// Asks for the view's `own_traces` after that.
+    pub traces: Option<u8>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

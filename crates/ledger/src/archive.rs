@@ -183,6 +183,7 @@ impl Ledger {
         let fees = self.retired.fees + blocks.map(|block| block.fees()).sum::<u128>();
         self.retired = Retired { blocks: below, fees, archive: Some(archive) };
         self.grants = Vec::new();
+        self.forget_spent_traces();
         let state = &mut self.state;
         deposits.iter().for_each(|id| _ = state.deposits.remove(id));
         let stays = |id: &_| state.transfer_heights.get(id).is_none_or(|height| *height >= below);

@@ -112,6 +112,7 @@ impl Plan {
         if let Some(index) = self.page {
             state.add_paid_page(head, index);
         }
+        state.note_traces(id, &transfer);
         state.note_included_tag(id, &transfer);
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
         for (id, record) in self.deposits {

@@ -24,6 +24,7 @@ mod state;
 mod tags;
 #[cfg(feature = "testkit")]
 pub mod testkit;
+mod traces;
 mod window;
 
 pub use amending::manifest_comparisons_of_this_thread;

@@ -164,6 +164,7 @@ impl Ledger {
             events_through,
             events_after: query.events_after,
             final_number: self.state.raised_at(query.head, last_final.height).number,
+            own_traces: self.state.traces_of(query.fuel),
         }
     }
 

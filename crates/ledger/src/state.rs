@@ -182,6 +182,8 @@ pub(crate) struct State {
     /// Each deposit that was ever in a block, by its tag. No rollback takes one out.
     pub tagged_deposits: BTreeSet<(PublicKey, DepositId)>,
     pub first_tags: crate::first_tags::FirstTags,
+    /// By their keys. Some may be spent, or erased.
+    pub traces: BTreeSet<(PublicKey, EntryId)>,
     /// By head and deposit number.
     pub absorptions: BTreeMap<(HeadId, u64), Absorption>,
     pub events: BTreeMap<EventKey, EventKind>,

@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::MAX_TRACE_AMOUNT;
 use headwater_format::{EntryId, HeadView, Manifest};
-use headwater_guard::{MAX_TRACE_AMOUNT, may_have_traced, trace_payers, traces};
+use headwater_guard::{may_have_traced, trace_payers, traces};
+use headwater_mutants::mutant;
 
 /// A trace that the last process offered is in a block after so many.
 const LANDING_BLOCKS: u64 = 2;
@@ -33,17 +35,25 @@ impl Traces {
         traces(view, self.amount()).any(|id| !self.known.contains(&id))
     }
 
+    /// A ledger of release 0.8.0 does not say who paid, so there a gift beside a fee passes for one.
     pub fn shows_new(&self, view: &HeadView, manifest: &Manifest) -> bool {
-        self.has_unknown(view) && may_have_traced(view, manifest, &self.payers)
+        let is_new =
+            |(id, amount): &(EntryId, u64)| *amount >= self.amount() && !self.known.contains(id);
+        let is_heeded = !mutant("overlook-who-paid") && !mutant("take-a-gift-for-a-trace");
+        let own = view.own_traces.as_ref().filter(|_| is_heeded);
+        own.is_none_or(|own| own.iter().any(is_new))
+            && self.has_unknown(view)
+            && may_have_traced(view, manifest, &self.payers)
     }
 
     /// Returns whether anything was news.
     pub fn note(&mut self, view: &HeadView, manifest: &Manifest) -> bool {
-        let has_news = self.has_unknown(view);
+        let own = view.own_traces.iter().flatten().map(|it| it.0);
+        let has_news = self.has_unknown(view) || own.clone().any(|id| !self.known.contains(&id));
         if has_news && self.known.len() >= MAX_KNOWN {
             self.known.clear();
         }
-        self.known.extend(traces(view, self.amount()));
+        self.known.extend(traces(view, self.amount()).chain(own));
         let mut payers: Vec<_> = trace_payers(view, manifest).collect();
         payers.sort_by_key(|id| self.payers.iter().position(|it| it == id).unwrap_or(usize::MAX));
         std::mem::replace(&mut self.payers, payers) != self.payers || has_news

@@ -235,7 +235,7 @@ fn a_strangers_dust_hides_no_take_back_and_voids_no_approval() {
 
 #[test]
 fn an_approval_outlasts_a_restart_in_which_a_stranger_pays_the_fuel_key() {
-    needs("take-a-gift-for-a-trace", || {
+    let story = || {
         // The last fill a view.
         for gifts in [1, 100] {
             let mut story = rekeying()?;
@@ -251,7 +251,10 @@ fn an_approval_outlasts_a_restart_in_which_a_stranger_pays_the_fuel_key() {
             assert!(story.status(STAYER)?.amendment.is_some(), "after {gifts} gifts");
         }
         Ok(())
-    });
+    };
+    needs("take-a-gift-for-a-trace", story);
+    // As on a ledger of release 0.8.0.
+    headwater_mutants::ignoring("overlook-who-paid", story).unwrap();
 }
 
 /// Whether an approval outlasts a restart in which its fuel key pays a fee, and gets that many gifts.
@@ -278,11 +281,14 @@ fn outlasts_its_keys_fee(gifts: usize) -> Verdict<bool> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a gift and a fee void an approval")]
 fn an_approval_outlasts_a_restart_with_both_a_strangers_coins_and_its_keys_own_fee() {
-    assert!(outlasts_its_keys_fee(0).unwrap(), "the fee alone voids it");
-    let stands = outlasts_its_keys_fee(1).unwrap();
-    assert!(stands, "known issue: a gift and a fee void an approval");
+    needs("overlook-who-paid", || {
+        // The last fill a view.
+        for gifts in [0, 1, 100] {
+            assert!(outlasts_its_keys_fee(gifts)?, "after {gifts} gifts");
+        }
+        Ok(())
+    });
 }
 
 #[test]
