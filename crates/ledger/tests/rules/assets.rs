@@ -58,7 +58,9 @@ fn one_settle_pays_members_and_refunds_in_every_asset_and_pages_pay_the_rest() {
     let uncredited = world.deposit_in(2, (BOND, 9));
     let sync = world.head.absorb(&[uncredited]);
     world.run(sync);
-    assert_eq!(decode::<HeadView>(&encode(&world.view())).unwrap(), world.view());
+    let sent = encode(&(world.view(), world.view().own_traces));
+    let (view, own_traces): (HeadView, _) = decode(&sent).unwrap();
+    assert_eq!(HeadView { own_traces, ..view }, world.view());
 
     let last = world.head.certify();
     assert!(world.on_ledger().accepts(&last));

@@ -246,7 +246,7 @@ fn a_snapshot_keeps_its_layout() {
     let lengths = (ledger.snapshot().len(), rows.map(|(key, row)| key.len() + row.len()).sum());
     assert_eq!(
         lengths,
-        (20_744, 4_765usize),
+        (21_089, 4_765usize),
         "after a release, change LAYOUT in ledger-net's cache.rs too"
     );
 }

@@ -58,6 +58,7 @@ fn an_old_block_is_read_once_for_all_its_deposits_and_without_the_ledger() {
 fn a_deposit_keeps_its_first_tag_in_a_fork_the_queue_and_the_archive() {
     for was_in_a_block in [false, true] {
         let mut world = World::new();
+        world.payer = world.head.members[0].funds.clone();
         let body = world.transfer(1, world.head.deposit(0, 5, 100)).body;
         let (payer, tags) =
             (testkit::address(&world.payer), [0, 1].map(|it| testkit::key("tag", it)));

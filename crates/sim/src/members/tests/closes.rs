@@ -217,6 +217,7 @@ fn a_node_that_lacks_its_new_keys_refuses_to_close_and_can_once_it_has_them() {
     needs("take-orders-without-keys", || {
         let mut story = opened(|plan| plan.new_head_key = true)?;
         story.reach_step(RETIRED)?;
+        story.world.sole_guard = Some(1);
         let keys = story.world.firms[1].next_keys.take();
         story.restart(1);
         story.run_blocks(2)?;
@@ -226,7 +227,6 @@ fn a_node_that_lacks_its_new_keys_refuses_to_close_and_can_once_it_has_them() {
         story.world.firms[1].next_keys = keys;
         story.restart(1);
         story.run_blocks(2)?;
-        story.world.sole_guard = Some(1);
         assert_eq!(story.ask(1, order)?, Reply::Accepted);
         story.settle().map(drop)
     });
