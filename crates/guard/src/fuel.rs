@@ -183,14 +183,17 @@ impl FuelSplit {
             has_reserve = true;
         }
 
-        // Another head may share the key, so the reserve goes to pages only when nothing else can.
-        let is_over = view.final_certificate().is_some();
-        if is_over && cover(working.iter().copied(), view.min_fee).is_none() {
-            working.append(&mut reserve);
+        let spare = total(&view.fuel).saturating_sub(dispute_fee(view, terms));
+        let this = Self { reserve, working, shortfall, spare, has_reserve };
+        if view.final_certificate().is_some() { this.for_no_dispute(view) } else { this }
+    }
+
+    /// A guard may share the key, so the reserve goes to payouts only when nothing else can.
+    pub fn for_no_dispute(mut self, view: &HeadView) -> Self {
+        if cover(self.working.iter().copied(), view.min_fee).is_none() {
+            self.working.append(&mut self.reserve);
         }
-        let settle_fee = if is_over { 0 } else { dispute_fee(view, terms) };
-        let spare = total(&view.fuel).saturating_sub(settle_fee);
-        Self { reserve, working, shortfall, spare, has_reserve }
+        Self { spare: total(&view.fuel), ..self }
     }
 
     /// Until its own reserve is there, it leaves that of the `present` fee alone. That is also

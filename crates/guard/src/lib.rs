@@ -325,6 +325,7 @@ impl Guard {
             view,
             knows,
         );
+        let context = Context { fuel: context.fuel.for_no_dispute(view), ..context };
         self.offering.begin_tip(&context.fuel);
         self.waits.begin_tip(&context.fees);
         lists::offer(&context, DutyOrder::new(0, 1), &mut self.offering, &mut self.waits);

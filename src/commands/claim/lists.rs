@@ -1,11 +1,11 @@
 //! Putting lists of withdrawals together again from their payer's reports.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
 use headwater_files::read_text_up_to;
-use headwater_format::{Address, Asset, Entry, EntryId, Hash, HeadId, List, Unit};
+use headwater_format::{Address, Asset, Entry, EntryId, HeadId, List, Unit};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -33,8 +33,8 @@ struct Payout {
     entry: Option<EntryId>,
 }
 
-/// The file may have several pages, one after the other, and the lists of earlier heads.
-pub fn read(path: &Path, head: HeadId) -> Result<HashMap<Hash, List>> {
+/// By their numbers. The file may have several pages, one after the other, and the lists of earlier heads.
+pub fn read(path: &Path, head: HeadId) -> Result<BTreeMap<u64, List>> {
     let (text, mut lists) =
         (read_text_up_to(path, MAX_FILE_BYTES)?, BTreeMap::<_, BTreeMap<_, _>>::new());
     for page in serde_json::Deserializer::from_str(&text).into_iter::<Page>() {
@@ -48,6 +48,5 @@ pub fn read(path: &Path, head: HeadId) -> Result<HashMap<Hash, List>> {
             }
         }
     }
-    let lists = lists.into_values().map(|it| List(it.into_values().collect()));
-    Ok(lists.map(|it| (it.hash(), it)).collect())
+    Ok(lists.into_iter().map(|(number, it)| (number, List(it.into_values().collect()))).collect())
 }

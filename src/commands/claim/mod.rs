@@ -1,6 +1,7 @@
 mod asking;
 mod lists;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -74,16 +75,34 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     if let Some(path) = &args.lists {
         let lists = lists::read(path, manifest.head_id())
             .with_context(|| format!("--lists {}", path.display()))?;
-        let (paid, unpaid) =
-            pay_lists(&mut views, &manifest, &|hash| lists.get(&hash).cloned(), &payer).await?;
+        let by_hash: HashMap<_, _> = lists.values().map(|it| (it.hash(), it.clone())).collect();
+        let (paid, mut unpaid) =
+            pay_lists(&mut views, &manifest, &|hash| by_hash.get(&hash).cloned(), &payer).await?;
+        // A list waits on the ledger only once that has a header with it.
+        let head = views.client().head(manifest.head_id()).await?;
+        let head = head.context("the main ledger has no such head")?;
+        let is_absent = |it: &u64| !head.has_paid_for_good(*it) && !unpaid.contains(it);
+        let absent = Vec::from_iter(lists.into_keys().filter(is_absent));
+        unpaid.extend(&absent);
         let text = format!(
-            "paid {} lists of withdrawals for good. {} are unpaid, which the file does not have whole",
+            "paid {} lists of withdrawals for good. {} are unpaid",
             paid.len(),
             unpaid.len()
         );
         out.result(
             &json!({ "head": manifest.head_id(), "lists": paid, "unpaid_lists": unpaid }),
             text,
+        );
+        let advice = match view.final_certificate() {
+            Some(_) => {
+                "The head has settled on an earlier one, so their money was paid out with their payer's"
+            }
+            None => "Close the head with your newest kit, by `headwater exit`, and run this again",
+        };
+        ensure!(
+            absent.is_empty(),
+            "the lists of withdrawals {unpaid:?} stay unpaid, and the main ledger lacks the snapshot \
+             of {absent:?}. {advice}"
         );
         // The ledger does not know whose a list is, and a file cannot show what it lacks.
         ensure!(
@@ -93,11 +112,15 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         );
         return Ok(());
     }
-    if args.all && view.final_certificate().is_none() {
-        // The ledger pays a list at any stage.
+    // The ledger pays a list at any stage, and that takes no data of the final snapshot.
+    let pay_only_lists = async |views: &mut Views| {
         let pages = newest(&manifest, args.data.as_deref(), archive.as_ref())?;
-        let (paid, _) = pay_lists(&mut views, &manifest, &|hash| pages.list(hash), &payer).await?;
-        out.progress(format_args!("paid {} lists of withdrawals", paid.len()));
+        let (paid, _) = pay_lists(views, &manifest, &|hash| pages.list(hash), &payer).await?;
+        out.progress(format_args!("paid {} of the lists that wait on the main ledger", paid.len()));
+        anyhow::Ok(())
+    };
+    if args.all && view.final_certificate().is_none() {
+        pay_only_lists(&mut views).await?;
     }
     let last = view.final_certificate().with_context(|| {
         let phase = describe(&view);
@@ -117,7 +140,15 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     };
     let found = if args.data.is_some() || archive.is_some() {
         out.progress(format_args!("rebuilding the pages of snapshot {}", last.number()));
-        let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref())?;
+        let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref());
+        if args.all
+            && pages.is_err()
+            && view.head.as_ref().is_some_and(|it| !it.lists.is_empty())
+            && let Err(error) = pay_only_lists(&mut views).await
+        {
+            out.progress(format_args!("could not pay the lists of withdrawals: {error:#}"));
+        }
+        let pages = pages?;
         if args.all {
             return claim_all(&mut views, &manifest, &pages, &payer, out).await;
         }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use headwater_client::service::{BatchItem, Order, WalletService};
 use headwater_devnet::{Spec, wait_for};
 use headwater_files::{ExitKit, write_key};
-use headwater_format::{Address, Asset, BY_HAND_BLOCK_MS, Entry, SecretKey};
+use headwater_format::{Address, Asset, BY_HAND_BLOCK_MS, Body, Entry, Operation, SecretKey};
 use headwater_ledger::HeadStatus;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -273,4 +273,33 @@ async fn no_journal_follows_a_head_until_the_wallets_lists_are_paid_for_good() {
     let paid =
         next.until(Method::POST, path, &orders, |it| all_have(it, "final", json!(true))).await;
     assert_paid_once(&firm, &payees, &entries_in(&paid)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn in_an_open_head_a_claim_fails_until_the_ledger_has_its_list_and_then_needs_one_fee() {
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(5));
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    let certificate = firm.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    firm.net.members().for_each(|(_, node)| node.kill());
+    // It keeps out what the nodes had offered.
+    admin.flood(headwater_ledger::Flood { fee: 500, blocks: u64::MAX }).await.unwrap();
+    let (key, ledger) = (SecretKey::generate(), firm.net.plan().ledger_url());
+    write_key(&folder.join("claim.key"), &key).unwrap();
+    let coins = [501, 1].map(|it| Entry::new(it, Address::owner_only(key.public())));
+    let coins = admin.faucet(&coins).await.unwrap();
+    let claim = format!(
+        "claim --key claim.key --ledger {ledger} --manifest manifest.json --lists reports.json"
+    );
+    assert_fails(&folder, &claim, "lacks the snapshot");
+
+    let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+    let body = Body { fee: 501, operation: Some(sync.into()), ..Body::new(vec![coins[0]], vec![]) };
+    firm.net.ledger_client().offer(&body.sign([&key])).await.unwrap();
+    admin.mine(1).await.unwrap();
+    admin.flood(Default::default()).await.unwrap();
+    admin.set_block_ms(50).await.unwrap();
+    assert_eq!(run(&folder, &claim)["lists"], json!([0]));
 }
