@@ -63,6 +63,15 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn note_heir(&mut self, Adoption { by, link, snapshot, note, .. }: Adoption) {
         let Some(Note::Memos { of, heir, .. }) = note else { return };
+        // An heir from an older release's journal must not pass for one that the book names.
+        let progress = self.sources.edit(Source::Memos(of));
+        let is_unnamed = of.head == self.memory.head && progress.replaced_in.is_none();
+        if is_unnamed
+            && progress.listed_heir.is_some()
+            && !mutant("wallet-keeps-its-heir-to-itself")
+        {
+            progress.heir = None;
+        }
         let (is_known, is_disowned) = (self.has_true_heir(of), self.is_disowned(link));
         let (is_here, is_own) =
             (of.head == by.head, heir.is_some_and(|it| self.owns(self.present(it))));

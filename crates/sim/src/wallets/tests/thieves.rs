@@ -207,3 +207,21 @@ fn disowning_a_link_that_adopts_a_former_address_leaves_its_gap() {
     };
     assert_needs("wallet-disowns-endings-that-are-gone", Promise::W1, story, is_too_old);
 }
+
+#[test]
+fn an_upgraded_journal_names_the_heir_of_an_address_that_a_thief_has_adopted() {
+    let story = |seed| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        world.pay_as_before("rent", MAIN)?;
+        let of = Scope { head: world.head.id, account: world.move_account(&mut past, MAIN)? };
+        world.wallets[0].disk = world.old_journal(&past, 5 + (seed % 3) as u8, false);
+        world.upgrade()?;
+        let note = Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL };
+        world.link_as_thief(world.address(MAIN), note)?;
+        world.serve(0)?;
+        world.signers[MAIN].formers.clear();
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-keeps-its-heir-to-itself", Promise::W2, story, is_saved);
+}
