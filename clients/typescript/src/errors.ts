@@ -4,8 +4,6 @@ export class HeadwaterError extends Error {
   override name = this.constructor.name;
   /** Whether the same request may work later. */
   readonly isTransient: boolean = false;
-  /** The server that was asked, if this is the error of one try. */
-  url?: string;
 }
 
 /** A value breaks a rule of the format. `rule` is its name in the test vectors. */

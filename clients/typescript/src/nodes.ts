@@ -123,7 +123,6 @@ export class Nodes {
           return reply;
         } catch (error) {
           if (!(error instanceof HeadwaterError)) throw error;
-          error.url = url;
           sending.misses?.push(error);
           if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
           if (failure === late || rank(error) >= rank(failure)) failure = error;

@@ -8,8 +8,6 @@ class HeadwaterError(Exception):
 
     is_transient = False
     """Whether the same request may work later."""
-    url: str | None = None
-    """The server that was asked, if this is the error of one try."""
 
 
 class Invalid(HeadwaterError, ValueError):

@@ -144,7 +144,6 @@ class Nodes:
                 try:
                     reply = read(*self._send(index, request, timeout_s))
                 except HeadwaterError as error:
-                    error.url = self._urls[index]
                     misses.append(error)
                     if time.monotonic() >= due:
                         slow.add(index)
