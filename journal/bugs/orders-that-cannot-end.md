@@ -1,8 +1,8 @@
-# Two kinds of order stay pending
+# Three kinds of order get no final status
 
-**Open.** Both break W3, which says that a pending id ends with no caller. Each came in with the fix of a wrong final status, and any ending would bring that back.
+**Open.** Two break W3, which says that a pending id ends with no caller, and one is refused for ever. Each came in with the fix of a wrong final status, and any ending would bring that back.
 
-**Found by** a model reader of those fixes. Tests show both on real processes.
+**Found by** model readers of those fixes, and a model tester's load script. Tests show each on real processes.
 
 ## An order from after the settlement
 
@@ -19,6 +19,12 @@ It cannot be `saved`. It cannot be `failed` either: no book can record that, and
 
 The report says to send it to the next head, where it is paid.
 
+## A new order with no date
+
+Once the wallet knows of the settlement, such an order gets `not_ready` for ever. Its id stays unused, so nothing is pending. But 0.8.0 failed it, and a caller that resends until it has a final status now never stops.
+
+The wallet cannot tell whether it was made before the settlement. If it was made later, the next head pays it when it comes with its true date, so `failed` would be false. Sent with its date, it ends in one head or the other.
+
 ## No ledger, and no `own` member
 
 If the whole ledger is down, members stop saving, and W3 promises nothing. But if only the wallet is cut off from it, the order is paid and reads `pending` until the ledger is back.
@@ -27,4 +33,4 @@ The wallet then sees just what it would see if the keys that it knows had been r
 
 Marking the firm's member as `own` avoids it, and listing several URLs of the ledger makes it rarer.
 
-**Tests.** Both of `endless_orders.rs`, which are expected to fail.
+**Tests.** All three of `endless_orders.rs`, which are expected to fail.

@@ -1,4 +1,4 @@
-//! Two cases in which a pending id does not end. See `journal/bugs/orders-that-cannot-end.md`.
+//! Orders that get no final status. See `journal/bugs/orders-that-cannot-end.md`.
 
 use headwater_devnet::wait_for;
 use headwater_wallet::Time;
@@ -54,5 +54,19 @@ async fn an_order_ends_while_only_its_wallet_is_cut_off_from_the_ledger() {
     assert!(
         report["final"] == true,
         "known issue: with no ledger and no own member an order stays pending"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new order with no date never ends after a settlement")]
+async fn a_new_order_with_no_date_ends_in_a_head_that_has_settled() {
+    let firm = Firm::start(FUNDS).await;
+    firm.end().await;
+    firm.status_when(|it| it["condition"] == "settled").await;
+    assert_eq!(firm.pay_old("old", 1).await["code"], "head_settled");
+    let reply = firm.submit("undated", 1).await;
+    assert!(
+        reply["final"] == true,
+        "known issue: a new order with no date never ends after a settlement"
     );
 }
