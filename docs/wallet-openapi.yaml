@@ -67,7 +67,7 @@ paths:
     get:
       operationId: incoming
       summary: List the new money in an account, oldest first. Its own change is never listed.
-      description: Where the account has former addresses, a cursor can get 409 or 410, with one to go on from in `resume_from`.
+      description: Where the account has former addresses, a cursor can get 409 or 410, with one to go on from in `resume_from`. After a move, a token that has not read the earlier head to its end gets such a 410 at the start.
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/account"

@@ -14,6 +14,17 @@
 
 It costs a link for each new reader, whose first request waits up to 1 s for it. A head that is not saving gets no such link, as a read must never start a stall.
 
+**A third fix.** That last reader cannot be known. A copy that is made after the settlement leaves no trace, so the move gets the same bytes with it and without. So the list is turned round: the new journal keeps who *has* finished, and any other reader that starts at the beginning gets 410 `pruned` with a `resume_from`. A receiver gets a `gap`. The old head still has the income, so the reader loses nothing. The move's checks stay, as they warn earlier.
+
+Refusing pages at a copy that the book lacks would leave a reader that only got errors. Checking old cursors would miss one that drops its cursor, as the runbook says. Showing the balance as `received` would credit it twice.
+
+It costs a new token one error at the start of each feed. Eleven tests read the next head with a token that had never read the first, and now name their place. The test of the known issue demanded that the move be refused, which no move can tell from the case that must pass. Its successor demands the error at two copies, and that the old head still yields the income.
+
+**Two more routes.** Both were shown on real processes.
+
+- The book had one fact for all webhooks, and the furthest place stood for all. Now each receiver has its own fact, by URL and secret, and only a partner or a copy with the same receivers stands for another. A model developer found this by reading.
+- A model tester found that a head which ended before the reader had asked there counted as having none. A reader that finished the head before now counts.
+
 **Cost.** Every move from a head in which 0.8.0 served the wallet needs `--credited`, unless 0.8.0 had begun that move.
 
 **Tests.** `tests/processes/wallet/unread_income.rs`, and the unit tests in `readers/copies.rs`.

@@ -12,6 +12,8 @@ It had no note of a reader, of a former address, of an earlier head, of a failed
 3. **A mark stands until proof or the operator's word lifts it.** It binds the whole wallet, whichever owner signed it.
 4. **A debt is passed on until it is paid, or its owner drops it.**
 5. **No disk vouches for itself.** The seal is in shared memory.
+6. **A reader is behind until a journal shows that it is not.** The next head's feed tells it so.
+7. **A key is good only if nothing says that it was given up:** not the old head, the new head, the main ledger or the wallet's file.
 
 ## Readers
 
@@ -21,6 +23,7 @@ It had no note of a reader, of a former address, of an earlier head, of a failed
 | The next head serves an old cursor | It needs the old head's history, which a journal lacks. It also misses a reader that follows the runbook, and drops its cursor. |
 | The book notes each journal, or each start | It misses a rollback within one run. |
 | **The book notes each reader** | Chosen. It covers second wallets and rollbacks alike, and a copy that nobody reads from holds up no move. |
+| **The next head reports a gap to each reader that is not known to have finished** | Added later, as the book misses a reader that comes after the settlement. See [the bug](../bugs/a-move-did-not-know-a-reader.md). |
 | The same, with no page until the link is saved | A reader that gets no page is no better known, so this would only cost feeds in a stall. |
 
 ## The form of a fact

@@ -165,6 +165,11 @@ async fn rekey(
     let client = &client.for_head(trusted.head_id());
     let change = async |manifest| change_key((client, manifest), args, owner, out).await;
     match owner {
+        // The record decides what is signed then, and replaced head keys could forge one.
+        _ if args.book.is_some() => {
+            let confirmed = args.ledger.confirm(trusted, patience).await?;
+            change(args.ledger.follow_amendments(client, confirmed).await?).await
+        }
         Some(_) => {
             despite_the_ledger((client, trusted), (&args.ledger, args.patience()), change, out)
                 .await
@@ -226,19 +231,16 @@ async fn change_key(
             lost_at < Some(record.rekeys),
             "the key may not be changed, as the member shows an old record of the account: use another"
         );
-        if let Some(old) =
-            record.book.filter(|it| *it != account && book.is_some_and(|new| new != *it))
-        {
-            // Closing that book is not enough, as a wallet adopts only the books that it lists.
-            ensure!(
-                args.leave_ids,
-                "this run changed nothing: the account's ids are in the book of {old}, and would stay \
-                 there, so a resend could be paid again. Add --leave-ids once that account has moved \
-                 to the new wallet and is in its file, or if no old id can reach the new wallet"
-            );
-        }
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
         let change = Rekey { account, key, book };
+        match (args.leave_ids, &args.prepare) {
+            (true, _) => {}
+            (false, Some(_)) => check_book(change, record)?,
+            (false, None) => {
+                require_no_ids_left((client, &manifest), (change, record), &args.ledger, deadline)
+                    .await?
+            }
+        }
         if let Some(file) = &args.prepare {
             let is_same = |it: &Body| is_body_of(it, change, head, record.rekeys);
             let earlier = Prepared::read(file).ok();
@@ -264,6 +266,50 @@ async fn change_key(
     }
 }
 
+/// Closing the old book is not enough, as a wallet adopts only the books that it lists.
+fn check_book(Rekey { account, book, .. }: Rekey, record: Account) -> Result<()> {
+    match record.book.filter(|old| *old != account && book.is_some_and(|new| new != *old)) {
+        Some(old) => bail!(
+            "this run changed nothing: the account's ids are in the book of {old}, and would stay \
+             there, so a resend could be paid again. Add --leave-ids once that account has moved \
+             to the new wallet and is in its file, or if no old id can reach the new wallet"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// A link binds an account with no change of key, so only a new record shows that it has no book.
+async fn require_no_ids_left(
+    head: (&Client, &Manifest),
+    (change, record): (Rekey, Account),
+    ledger: &LedgerArgs,
+    deadline: Instant,
+) -> Result<()> {
+    if change.book.is_none() || record.book.is_some() {
+        return check_book(change, record);
+    }
+    let present = present_record(head, change.account, ledger, deadline).await;
+    check_book(
+        change,
+        present.context(
+            "this run changed nothing, as the member has not proven that the account has no book",
+        )?,
+    )
+}
+
+async fn present_record(
+    head: (&Client, &Manifest),
+    account: Address,
+    ledger: &LedgerArgs,
+    deadline: Instant,
+) -> Result<Account> {
+    let present = new_snapshot(head, ledger, deadline).await?;
+    let patience = deadline.saturating_duration_since(Instant::now());
+    let Proven { record, snapshot, .. } = proven(head, account, patience).await?;
+    ensure!(snapshot >= present, "it shows an old record: use another");
+    Ok(record)
+}
+
 /// A member can replay any old proof. Only the receipt of a body that is new shows the present.
 fn fresh_body(change: Rekey, head: HeadId, rekeys: u32) -> Body {
     let nonce = LEAST_NONCE + rand::random::<u64>() % LEAST_NONCE;
@@ -280,17 +326,23 @@ pub fn is_body_of(body: &Body, change: Rekey, head: HeadId, rekeys: u32) -> bool
 pub async fn send(
     (client, manifest): (&Client, Manifest),
     (change, rekeys): (Rekey, u32),
-    transfer: &Transfer,
+    (transfer, leave_ids): (&Transfer, bool),
     (ledger, patience): (&LedgerArgs, Duration),
 ) -> Result<Account> {
-    let deadline = Instant::now() + patience;
-    let is_saved = is_saved((client, &manifest), transfer, deadline).await?;
+    let (head, deadline) = ((client, &manifest), Instant::now() + patience);
+    if change.book.is_some() && !leave_ids {
+        let present = present_record(head, change.account, ledger, deadline).await;
+        check_book(
+            change,
+            present.context(
+                "this run changed nothing, as the member has not proven the account's book",
+            )?,
+        )?;
+    }
+    let is_saved = is_saved(head, transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.
     let unproven = "the member has not proven that this is the account's last change of key";
-    let present = new_snapshot((client, &manifest), ledger, deadline).await.context(unproven)?;
-    let Proven { record, snapshot, .. } =
-        proven((client, &manifest), change.account, patience).await?;
-    ensure!(snapshot >= present, "{unproven}, as it shows an old record: use another");
+    let record = present_record(head, change.account, ledger, deadline).await.context(unproven)?;
     ensure!(
         is_saved && record.rekeys > rekeys && is_done(change, record),
         "the account's key has been changed in another way since this was signed: run `headwater rekey` again"

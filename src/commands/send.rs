@@ -29,6 +29,9 @@ pub struct Args {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// For a change of book: go on although the account's ids stay behind, as with `headwater rekey`.
+    #[arg(long)]
+    leave_ids: bool,
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
@@ -68,12 +71,21 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let in_head = naming_stalls(&client, out, async {
                 let (first, client) =
                     (first_manifest(&client).await?, client.for_head(prepared.head));
+                let first = match rekey.book {
+                    Some(_) => args.ledger.confirm(first, patience).await?,
+                    None => first,
+                };
                 let change = async |manifest: Manifest| {
                     let (ledger, head) = (manifest.ledger, (&client, manifest));
                     Ok((
                         ledger,
-                        rekey::send(head, (rekey, rekeys), transfer, (&args.ledger, patience))
-                            .await?,
+                        rekey::send(
+                            head,
+                            (rekey, rekeys),
+                            (transfer, args.leave_ids),
+                            (&args.ledger, patience),
+                        )
+                        .await?,
                     ))
                 };
                 rekey::despite_the_ledger((&client, first), (&args.ledger, timeout), change, out)

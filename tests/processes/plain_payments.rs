@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use headwater_client::api::TransferAnswer;
 use headwater_format::{
-    Address, Answer, Output, Rejection, SecretKey, Transfer, TransferId, decode,
+    Address, Answer, Link, Output, Rejection, SecretKey, Transfer, TransferId, decode, encode,
 };
 use serde_json::json;
 
@@ -176,4 +176,51 @@ async fn a_command_that_is_given_a_ledger_believes_no_keys_that_it_has_not_confi
     }
     run(net.root(), &at(&net, &honest(&net), &format!("{pay} {ledger} --own-member")));
     assert_eq!(balance(&net, stranger(1)).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_of_book_signs_for_no_key_that_replaced_head_keys_may_have_made_up() {
+    let net = Net::funded(spec(2)).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (own, ledger) = (net.address(member(0)), silent.local_addr().unwrap());
+    let rekey = format!("rekey {own} --book {} --ledger http://{ledger} --timeout 3", stranger(1));
+    for how in ["", "--prepare rekey.json"] {
+        let command = at(&net, &honest(&net), &format!("{rekey} {how} {}", net.naming()));
+        assert_fails(net.root(), &command, "the main ledger has not been heard");
+        assert_eq!(
+            net.client(member(0)).unwrap().account(&own).await.unwrap().account.record,
+            None
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_record_from_before_an_account_had_a_book_lets_it_leave_no_ids_behind() {
+    let net = Net::funded(spec(2)).await;
+    let (own, client) = (net.address(member(0)), net.client(member(0)).unwrap());
+    let (till, url) = (Address::new(own.owner, Some(stranger(1).owner)), honest(&net));
+    let rekey = format!("rekey {till} --book {} {}", stranger(2), net.naming());
+    run(net.root(), &at(&net, &url, &format!("{rekey} --prepare rekey.json")));
+    let old = json!(client.account(&till).await.unwrap());
+
+    let folder = net.folder(member(0));
+    let key = headwater_files::read_key(&folder.join("funds.key")).unwrap();
+    let head = net.plan().manifests[0].head_id();
+    let link = Link::new(own, till, vec![]).into_body(head, TransferId::default(), vec![], vec![]);
+    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(300);
+    let answer = client.deliver(&encode(&link.sign([&key])), deadline).await.unwrap();
+    assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+    let path_of_till = format!("{till}/account");
+    let liar = relay(url.clone(), move |path, _, said| {
+        if path.ends_with(&path_of_till) {
+            said.clone_from(&old);
+        }
+    });
+    assert_fails(net.root(), &at(&net, &liar.await, &rekey), "an old record");
+    let folder = folder.display();
+    run(net.root(), &format!("sign rekey.json --key {folder}/funds.key --yes"));
+    let send = format!("send rekey.json --url {url} --token-file {folder}/token");
+    assert_fails(net.root(), &send, "would stay there");
+    run(net.root(), &format!("{send} --leave-ids"));
+    run(net.root(), &send);
 }

@@ -231,6 +231,11 @@ impl Setup {
         signers.flat_map(|it| it.formers.iter().chain([&it.address])).copied().collect()
     }
 
+    /// Each account, with the key that the file gives it.
+    pub fn keys(&self) -> BTreeMap<Address, PublicKey> {
+        self.signers.values().map(|it| (it.address, it.key.public())).collect()
+    }
+
     pub fn nodes(&self) -> &[Node] {
         &self.remotes.nodes
     }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::{Cache, Signer};
 use headwater_format::{Address, PublicKey};
 
+use crate::readers::Backlog;
 use crate::{Debt, Setup, Store, Time, doubled, moving};
 
 const FILE: &str = "earlier-heads";
@@ -25,6 +26,7 @@ pub struct EarlierHeads {
     pub(crate) checked: BTreeMap<Address, u64>,
     /// A mark of the move that made the journal is final on the main ledger.
     pub(crate) is_marked: bool,
+    pub(crate) backlog: Backlog,
 }
 
 /// What the move that made the journal was to bring for one account. It may have stopped at any point.

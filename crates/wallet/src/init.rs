@@ -84,9 +84,14 @@ pub(crate) struct Legacy {
     incomplete: Vec<Address>,
     /// The same, by the old journals' own word.
     lacking: Vec<Address>,
+    /// Moves into a head of which only an archive is given, which it does not show as finished. Each
+    /// is with the head that it left.
+    cut_short: BTreeSet<(HeadId, Address)>,
     /// By its book in this head, where nothing else is given.
     may_follow_a_head: bool,
     adopted_heads: BTreeSet<HeadId>,
+    /// The names of the accounts for whose income the operator vouches.
+    pub credited: Vec<String>,
     /// Only a move has these.
     pub due: Vec<Due>,
 }
@@ -157,7 +162,7 @@ impl Setup {
     ) -> Result<Outlook> {
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
-        let legacy = match past {
+        let mut legacy = match past {
             Past::Unsaid => match self.require_book().await? {
                 BookStart::InThisHead => Legacy::default(),
                 BookStart::MayFollow(adopted_heads) => {
@@ -176,12 +181,13 @@ impl Setup {
             }
             Past::OnAnotherLedger(folders) => self.legacy_in(&folders, None).await?,
         };
+        legacy.credited = credited.into();
         let arrivals = self.check_departures(&legacy).await?;
         self.require_no_other_successor(&legacy, unused)?;
         let mut pockets = self.possible_pockets(&legacy).await?;
         // Their move has checked the pockets that really had money.
         pockets.retain(|it| !arrivals.contains(&it.0.account()));
-        self.require_all_credited((&legacy, &pockets), credited, &[])?;
+        self.require_all_credited((&legacy, &pockets), &[])?;
         self.require_no_revived_key(&legacy).await?;
         let is_first = may_be_first && self.is_first_in_head().await;
         self.note_as_successor(&legacy)?;
@@ -221,6 +227,9 @@ impl Setup {
             let must_read = known.is_none() && !self.signers.values().all(|it| given.knows(it));
             let read = archive.filter(|_| must_read).map(|it| it.open()?.records()).transpose()?;
             self.require_all_ids(&given, known.or(read.as_ref()))?;
+            if let Some(records) = known.or(read.as_ref()).filter(|_| given.journals.is_empty()) {
+                legacy.cut_short.extend(self.unfinished_moves_into(head, records).await?);
+            }
             let (mut unused, mut incomplete) = (Vec::new(), Vec::new());
             for signer in self.signers.values().filter(|it| !given.knows(it)) {
                 let Some(records) = known.or(read.as_ref()) else { break };
@@ -228,7 +237,8 @@ impl Setup {
                 if own().all(|it| records.get(&it).is_none_or(|it| it.book.is_none())) {
                     // It moved there, and no book adopted its ids.
                     let has_moved =
-                        records.keys().any(|it| own().any(|own| it.is_signpost_of(own)));
+                        records.keys().any(|it| own().any(|own| it.is_signpost_of(own)))
+                            || legacy.cut_short.iter().any(|it| own().any(|own| own == it.1));
                     if has_moved { &mut incomplete } else { &mut unused }.extend(own());
                 }
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use anyhow::Result;
-use headwater_format::{Address, Asset, HeadId, Output, Transfer};
+use headwater_format::{Address, Asset, HeadId, Operation, Output, Transfer};
 use headwater_ledger_net::LedgerClient;
 
 const SOURCE_BYTES: usize = 3;
@@ -41,6 +41,38 @@ pub struct MarkReader<'a> {
 impl<'a> MarkReader<'a> {
     pub fn new(ledger: &'a LedgerClient) -> Self {
         Self { ledger, blocks: BTreeMap::new() }
+    }
+
+    /// The heads from which these accounts were marked for `target`. A mark's address hides its
+    /// head, so this reads the whole ledger.
+    pub async fn sources(
+        &self,
+        target: HeadId,
+        accounts: &[Address],
+    ) -> Result<BTreeSet<(HeadId, Address)>> {
+        let (mut next, tip) = (1, self.ledger.info().await?.height);
+        let (mut settled, mut found) = (Vec::new(), BTreeSet::new());
+        while next <= tip {
+            let blocks = self.ledger.blocks(next).await?;
+            let Some(last) = blocks.last() else { break };
+            next = last.height + 1;
+            for transfer in blocks.iter().flat_map(|it| &it.transactions).map(|it| &it.transfer) {
+                if let Some(Operation::Settle { head, .. }) = transfer.body.operation.as_deref() {
+                    settled.push(*head);
+                }
+                let names_target =
+                    |it: &&Output| MoveMark::in_output(it).is_some_and(|it| it.target == target);
+                for mark in transfer.body.outputs.iter().filter(names_target) {
+                    for account in accounts.iter().filter(|it| transfer.is_witnessed_by(&it.owner))
+                    {
+                        let from =
+                            settled.iter().find(|it| account.mark_of_move(**it) == mark.address);
+                        found.extend(from.map(|it| (*it, *account)));
+                    }
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// Each with its height, oldest first.

@@ -117,11 +117,11 @@ impl Setup {
         unaccounted: &[Address],
     ) -> Result<Outlook> {
         let mut legacy = self.legacy_in(folders, Some((old_head, records))).await?;
-        legacy.due = due;
+        (legacy.due, legacy.credited) = (due, credited.into());
         self.require_no_other_successor(&legacy, unused)?;
         self.require_arrivals(&legacy, (old_head, records), unaccounted).await?;
         let under_way = self.loads_to_move(Vec::new())?.concat();
-        self.require_all_credited((&legacy, pockets), credited, &under_way)?;
+        self.require_all_credited((&legacy, pockets), &under_way)?;
         let exists = Journal::is_in(&self.journal)?;
         if exists {
             let (name, new) = (self.journal.display(), self.origin(&legacy));

@@ -5,6 +5,7 @@
 //! Each fact is an empty file, whose name is its content. So no damage can change it. The book
 //! notes each reader too, which shows those that another journal, or a later state of this one, has had.
 
+mod backlog;
 mod copies;
 mod stamp;
 
@@ -24,11 +25,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::core::{Handle, Wallet};
 use crate::incoming::Part;
-pub use copies::{begin, why_unknown};
+pub use backlog::Backlog;
+pub use copies::{are_partners, begin, why_unknown};
 
 const FOLDER: &str = "readers";
 const DONE: &str = ".done";
-const WEBHOOK: &str = "webhook";
+/// A receiver's name follows it.
+const WEBHOOK: &str = "webhook.";
 const UNWRITTEN: &str = "cannot write the journal";
 const LINK_PATIENCE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(10);
@@ -73,9 +76,10 @@ impl Readers {
         })
     }
 
-    /// Durable on return. Its places are kept elsewhere, so this only gets it into the book.
-    pub fn note_webhook(&self) -> Result<()> {
-        write(&self.folder, WEBHOOK).context(UNWRITTEN)
+    /// Durable on return, and returns what the book is to note. Its places are kept elsewhere.
+    pub async fn note_webhook(&self, receiver: &str) -> Result<Fact> {
+        let name = format!("{WEBHOOK}{receiver}");
+        self.write_once(name.clone()).await.map(|()| Fact::reader(&name))
     }
 
     /// A partner of release 0.8.0 has no id.
@@ -142,7 +146,7 @@ fn feed_name(account: Address, part: Part, asset: Option<Asset>) -> String {
 /// None if that is no reader's name. An account may have very many sub-accounts, so a token's feeds of
 /// single ones share a fact.
 fn in_book(name: &str) -> Option<Fact> {
-    if name == WEBHOOK {
+    if name.starts_with(WEBHOOK) {
         return Some(Fact::reader(name));
     }
     let (account, rest) = name.strip_suffix(DONE).unwrap_or(name).split_once(",sub=")?;
@@ -189,6 +193,11 @@ impl Facts {
     /// Their readers, as the book notes them.
     pub fn in_book(&self) -> BTreeSet<Fact> {
         self.0.iter().filter_map(|name| in_book(name)).collect()
+    }
+
+    /// Those that their webhooks have had.
+    pub fn receivers(&self) -> Vec<&str> {
+        self.after(WEBHOOK).collect()
     }
 
     pub fn has_reader_of(&self, account: Address) -> bool {

@@ -16,7 +16,7 @@ use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
 use crate::plain_cursors::PlainCursors;
-use crate::readers::{Facts, Readers};
+use crate::readers::{Backlog, Facts, Readers};
 use crate::routes::{room, router};
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
@@ -38,6 +38,7 @@ pub struct Service {
     delivered: Delivered,
     sub_accounts: SubAccounts,
     readers: Readers,
+    backlog: Backlog,
 }
 
 impl Service {
@@ -86,8 +87,9 @@ impl Service {
         let mut formers = signers.values().flat_map(|signer| &signer.formers);
         formers.try_for_each(|former| sub_accounts.drop_all_tokens(*former))?;
         let readers = Readers::open(&folder, role == Role::Standby)?;
-        if remotes.borrow().webhook.is_some() {
-            readers.note_webhook()?;
+        let webhook = remotes.borrow().webhook.clone();
+        if let Some(webhook) = webhook {
+            readers.note_webhook(&webhook.receiver()).await?;
         }
         keys::remember(&folder, &by_name, &mut damage)?;
         if let Some(why) = learnt::recall(&folder, &verifier)? {
@@ -117,6 +119,7 @@ impl Service {
         Ok(Self {
             path,
             readers,
+            backlog: earlier.backlog,
             folder,
             accounts,
             named_payees,
@@ -150,6 +153,7 @@ impl Service {
                 delivered,
                 sub_accounts,
                 readers: self.readers,
+                backlog: self.backlog,
                 plain_cursors: PlainCursors::read(&self.folder)?,
                 reads: Turns::new(32),
                 hints: Turns::new(64),

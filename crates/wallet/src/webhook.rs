@@ -14,6 +14,7 @@ use futures_util::future::join_all;
 use headwater_book::Standing;
 use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
+use headwater_format::hash_of;
 use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
 use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
@@ -56,7 +57,23 @@ struct TooLarge;
 /// Ends when the core does.
 pub async fn deliver_all(service: &ServiceState) {
     let accounts = join_all(service.accounts.keys().map(|name| deliver(service, name)));
-    tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
+    tokio::select! {
+        _ = accounts => {}
+        () = service.delivered.keep_saving() => {}
+        _ = note_receivers(service) => {}
+    }
+}
+
+/// A reload can name another, of which a move must know.
+async fn note_receivers(service: &ServiceState) -> Option<()> {
+    let mut retry = Retry::new("noting the webhook's receiver", LONGEST_PAUSE);
+    loop {
+        let noted = service.readers.note_webhook(&service.webhook()?.receiver()).await;
+        if let Some(fact) = retry.check(noted).await {
+            service.core.inspect(move |it| it.enter_reader(fact)).await?;
+            sleep(INTERVAL).await;
+        }
+    }
 }
 
 /// As [`Retry::check`], and the status shows an error for as long as it lasts.
@@ -132,6 +149,17 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         if !is_paying().await? {
             continue;
         }
+        let account = &service.accounts[name];
+        let has_begun = feed.sources.iter().any(|it| delivered.get((it.0, Part::Own)).is_some());
+        if !has_begun && service.backlog.has_receiver(account, &webhook.receiver()) {
+            warn!(
+                account = name,
+                "the webhook's receiver may lack what came in in the head before"
+            );
+            let (start, head) = (Cursor::default(), service.core.members.head);
+            let gap = Incoming::gap((name, account.address), start, (1, Time::now()), head);
+            post_first(of, &[gap], &mut most_at_once).await?;
+        }
         // The partner may have posted some meanwhile.
         let mut payments = page.payments;
         payments.retain(|item| !delivered.has(item));
@@ -190,6 +218,13 @@ impl Webhook {
             lens,
             has_batches,
         })
+    }
+
+    /// A name for its URL and secret, which gives neither away.
+    pub fn receiver(&self) -> String {
+        let signer = self.signer.clone().chain_update("receiver ");
+        let tag = signer.chain_update(self.url.expose_secret()).finalize().into_bytes();
+        hash_of("webhook receiver", &tag.to_vec()).to_string()[..16].into()
     }
 
     /// Each has a place of its own, so that sub-accounts that are added later start at their first payment.

@@ -8,9 +8,10 @@ use headwater_claim::final_state;
 use headwater_files::{ExitKit, KIT_FILE, fingerprint};
 use headwater_format::{Address, Asset, Entry, HeadId, Manifest, PublicKey};
 use headwater_reconcile::Archive;
-use headwater_wallet::{Debt, Due, Records, Verifier};
+use headwater_wallet::{Debt, Due, Records, Setup};
 
 use super::marks::Departure;
+use crate::commands::revocation::has_own_key;
 use crate::output::Output;
 
 pub struct Estate {
@@ -24,6 +25,9 @@ pub struct Estate {
     pub unfinished: Vec<Debt>,
     /// The keys that moves into this head were to set.
     pub due_keys: BTreeMap<Address, Option<PublicKey>>,
+    /// The accounts whose first keys the main ledger has revoked. A head that had stopped does not show that.
+    revoked: BTreeSet<Address>,
+    file_keys: BTreeMap<Address, PublicKey>,
     /// See [`Due::undecided`]. Each is for one account.
     pub undecided: Vec<Debt>,
 }
@@ -31,10 +35,10 @@ pub struct Estate {
 impl Estate {
     pub async fn read(
         (data, archive): (Option<&Path>, Option<&Path>),
-        verifier: &Verifier,
-        listed: &[Address],
+        setup: &Setup,
         out: Output,
     ) -> Result<Self> {
+        let (verifier, listed, file_keys) = (&setup.verifier, setup.listed(), setup.keys());
         let archive = archive.map(Archive::open_after_gaps).transpose().context("--archive")?;
         let head = match (&archive, data) {
             (Some(archive), _) => archive.manifest().head_id(),
@@ -71,8 +75,23 @@ impl Estate {
             }
         }
         let records = owners.iter().flat_map(|it| state.records_of(*it)).collect();
+        let mut revoked = BTreeSet::new();
+        for account in listed.iter().filter(|it| has_own_key(**it)) {
+            revoked.extend(ledger.revocation(account).await?.map(|_| *account));
+        }
         let (snapshot, (unfinished, due_keys, undecided)) = (last.number, Default::default());
-        Ok(Self { manifest, snapshot, owners, sums, records, unfinished, due_keys, undecided })
+        Ok(Self {
+            manifest,
+            snapshot,
+            owners,
+            sums,
+            records,
+            unfinished,
+            due_keys,
+            revoked,
+            file_keys,
+            undecided,
+        })
     }
 
     pub fn due_to(&self, accounts: impl Iterator<Item = Address>) -> Vec<Due> {
@@ -102,9 +121,15 @@ impl Estate {
         all.filter(|it| it.amount > 0 && is_wanted(&it.address.account())).collect()
     }
 
+    /// None also if the key was given up after the head had stopped, as it may be stolen.
     pub fn last_key(&self, account: Address) -> Option<PublicKey> {
         let set_here = self.records.get(&account).filter(|it| it.rekeys > 0).map(|it| it.key);
-        set_here.or(self.due_keys.get(&account).copied()).unwrap_or(account.account)
+        let last = set_here.or(self.due_keys.get(&account).copied()).unwrap_or(account.account);
+        let is_revoked = last == account.account && self.revoked.contains(&account);
+        let known = [last, account.account, Some(account.owner)];
+        let has_successor =
+            self.file_keys.get(&account).is_some_and(|it| !known.contains(&Some(*it)));
+        last.filter(|_| !is_revoked && !has_successor)
     }
 
     /// Those from the heads before this one too. This head's is the first.

@@ -68,7 +68,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let accounts: Vec<_> = own.iter().map(|it| it.1).collect();
     ensure!(!accounts.is_empty(), "--key is the owner key of none of the wallet's accounts");
     let sources = (args.data.as_deref(), args.archive.as_deref());
-    let mut estate = Estate::read(sources, &setup.verifier, &setup.listed(), out).await?;
+    let mut estate = Estate::read(sources, setup, out).await?;
     let ledger = setup.verifier.ledger()?;
     estate.add_arrears((&args.after, sources.1), (owner, args.arrears), ledger).await?;
     let (old_head, member) = (estate.head(), Member::of_wallet(setup).await?);
@@ -123,8 +123,13 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         let present = first_rekey(&member, &key, (account, last), out).await?;
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
         let has_moved = within(HEAD_TIMEOUT, asking).await?;
-        if last != account.account {
+        if last != account.account || present != account.account {
             replaced.push((Rekey { account, key: present, book: None }, has_moved));
+        }
+        if present.is_none() && revocation::has_own_key(account) {
+            out.progress(format_args!(
+                "{account} has no key: set one with `headwater rekey` after the move"
+            ));
         }
         if has_moved {
             set_signposts(account).await?;
@@ -151,11 +156,19 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         setup.require_no_early_spend(change.account, *has_moved).await?;
     }
     let mut checked = accounts.clone();
-    // Their own moves may have had another journal than this.
-    for &(_, account) in others.iter().filter(|it| estate.last_key(it.1) != it.1.account) {
+    for &(_, account) in &others {
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
-        if within(HEAD_TIMEOUT, asking).await? {
-            setup.require_no_early_spend(account, true).await?;
+        let has_moved = within(HEAD_TIMEOUT, asking).await?;
+        // A feed waits for its owner's move only if the old head knew of the change. That move may
+        // have had another journal than this.
+        let is_due = if estate.last_key(account) == account.account {
+            let asking = member.verifier.record(&member.client, account);
+            within(HEAD_TIMEOUT, asking).await?.record.key != account.account
+        } else {
+            has_moved
+        };
+        if is_due {
+            setup.require_no_early_spend(account, has_moved).await?;
             checked.push(account);
         }
     }
@@ -191,6 +204,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         }
     }
     // Releases before 0.9.0 replaced a key only in its head.
+    replaced.retain(|(it, _)| estate.last_key(it.account) != it.account.account);
     for (change, _) in replaced.into_iter().filter(|it| revocation::is_due(it.0)) {
         let manifest = member.verifier.manifest();
         let revoking = Revoking::by_owner(

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use headwater_client::api::HeadMark;
 use headwater_devnet::Spec;
 use headwater_files::write_key;
 use headwater_format::{Address, Output, SecretKey};
@@ -17,6 +18,12 @@ use crate::support::*;
 
 pub async fn firm_with_heads(count: usize) -> Firm {
     Firm::prepare_in(Spec { heads: vec![2; count], ..spec(2) }, FUNDS).await.started().await
+}
+
+/// For a reader that has not read the head before, and wants only this one's payments.
+pub async fn start_of_head(wallet: &Service) -> String {
+    let status = wallet.status_when(|it| it["head"].is_string()).await;
+    format!("0.{}", HeadMark::of(text(&status["head"]).parse().unwrap()).put_on(0))
 }
 
 pub fn new_key(firm: &Firm, name: &str) -> SecretKey {
@@ -60,7 +67,7 @@ async fn a_replaced_key_has_nothing_credited_that_it_took_back_before_the_move()
     // The journal keeps what the file has lost.
     wallet.restart_with(&firm.config_in(1)).await;
     assert_eq!(
-        names(&listed(&wallet, &mut "0".into()).await),
+        names(&listed(&wallet, &mut start_of_head(&wallet).await).await),
         [format!("moved from head {:.16}", firm.head(0).to_string())]
     );
 }
@@ -117,7 +124,7 @@ async fn an_old_former_address_has_no_feed_in_a_journal_made_without_the_old_one
     lost.process.stop().await.unwrap();
     let wallet = firm.serve("bare", &firm.config_in(1), |home| _ = run(home, "wallet init")).await;
     wallet.status_when(|it| it["role"] == "paying").await;
-    let items = listed(&wallet, &mut "0".into()).await;
+    let items = listed(&wallet, &mut start_of_head(&wallet).await).await;
     assert_eq!(items, [] as [Value; 0]);
 }
 
@@ -131,7 +138,7 @@ async fn an_old_former_address_has_no_feed_if_it_is_listed_again_late() {
     wallet.status_when(|it| it["role"] == "paying").await;
     wallet.restart_with(&firm.config_in(1)).await;
     wallet.status_when(|it| it["role"] == "paying").await;
-    assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+    assert_eq!(listed(&wallet, &mut start_of_head(&wallet).await).await, [] as [Value; 0]);
 }
 
 /// Serves a journal for the next head whose book has adopted nothing, less the parts that are `lost`.
@@ -159,7 +166,7 @@ async fn an_old_former_address_has_no_feed_in_a_journal_that_release_0_8_has_mad
     let firm = firm_with_a_stolen_former_address().await;
     let wallet = serve_unadopted(&firm, &[NOT_IN_0_8]).await;
     wallet.status_when(|it| it["role"] == "paying").await;
-    assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+    assert_eq!(listed(&wallet, &mut start_of_head(&wallet).await).await, [] as [Value; 0]);
 }
 
 #[tokio::test]
@@ -169,7 +176,7 @@ async fn an_address_that_was_former_before_the_move_has_no_feed_after_it() {
         let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
         let wallet = firm.serve(name, &firm.config_in(1), after).await;
         wallet.status_when(|it| it["role"] == "paying").await;
-        assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+        assert_eq!(listed(&wallet, &mut start_of_head(&wallet).await).await, [] as [Value; 0]);
     }
 }
 
@@ -237,7 +244,7 @@ async fn feed_with_an_old_since(change: impl FnOnce(&Path)) -> Vec<Value> {
     wallet.process.kill();
     change(&wallet.home);
     wallet.restart_with(&config).await;
-    listed(&wallet, &mut "0".into()).await
+    listed(&wallet, &mut start_of_head(&wallet).await).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -300,8 +307,9 @@ async fn new_money_is_received_from_an_address_that_was_former_before_the_move()
     let pay_on = format!("pay {new} 500 --from {old} --key {} --own-member", firm.owner_key());
     firm.run_in(1, &pay_on).unwrap();
     let has_it = |it: &Value| it["payments"][0]["amount"] == "500";
-    wallet.until(Method::GET, "/v1/incoming", &Value::Null, has_it).await;
-    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
+    let feed = format!("/v1/incoming?from={}", start_of_head(&wallet).await);
+    wallet.until(Method::GET, &feed, &Value::Null, has_it).await;
+    assert_eq!(names(&listed(&wallet, &mut start_of_head(&wallet).await).await), ["received"]);
 }
 
 /// As in a book that release 0.8.0 has begun.
@@ -326,7 +334,7 @@ async fn an_old_former_address_has_no_feed_though_no_fact_in_the_book_names_it()
     let bare = firm.serve("bare", &firm.config_in(1), |home| _ = run(home, "wallet init")).await;
     bare.status_when(|it| it["role"] == "paying").await;
     for wallet in [first, bare] {
-        assert_eq!(listed(&wallet, &mut "0".into()).await, [] as [Value; 0]);
+        assert_eq!(listed(&wallet, &mut start_of_head(&wallet).await).await, [] as [Value; 0]);
     }
 }
 
@@ -348,6 +356,6 @@ async fn an_address_that_is_given_up_after_the_move_keeps_its_feed_until_then() 
     let bare = firm.serve("bare", &config, |home| _ = run(home, "wallet init")).await;
     bare.status_when(|it| it["role"] == "paying").await;
     for wallet in [wallet, bare] {
-        assert_eq!(names(&listed(&wallet, &mut "0".into()).await), ["received"]);
+        assert_eq!(names(&listed(&wallet, &mut start_of_head(&wallet).await).await), ["received"]);
     }
 }

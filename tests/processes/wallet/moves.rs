@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::feeds::{Shop, pay_in};
 use super::firm::{FUNDS, Firm, Service, dead_url, init};
+use super::later_heads::start_of_head;
 use crate::support::*;
 
 const EUR: Asset = Asset(1);
@@ -210,7 +211,8 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
     assert!(unmoved.unwrap_err().contains("is for head"));
 
     let has_all = |it: &Value| it["payments"].as_array().is_some_and(|it| it.len() == 3);
-    let feed = wallet.until(Method::GET, "/v1/incoming?sub=7", &Value::Null, has_all).await;
+    let path = format!("/v1/incoming?sub=7&from={}", start_of_head(&wallet).await);
+    let feed = wallet.until(Method::GET, &path, &Value::Null, has_all).await;
     let kinds = [0, 1, 2].map(|at| text(&feed["payments"][at]["kind"]));
     assert_eq!(kinds, ["sweep", "received", "received"]);
     let page = wallet.call(Method::GET, "/v1/statement?sub=7", &Value::Null).await;

@@ -11,7 +11,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm, Service};
-use super::later_heads::{firm_with_heads, new_key, rekeyed_firm};
+use super::later_heads::{firm_with_heads, new_key, rekeyed_firm, start_of_head};
 use super::liar::{Liar, Lie};
 use super::moves::{ended, in_head};
 use super::next_heads::NEXT;
@@ -20,11 +20,15 @@ use crate::support::*;
 /// In the next head, its replaced key has taken back 1000 that were paid in.
 async fn firm_with_an_early_spend() -> Firm {
     let firm = rekeyed_firm(2).await;
+    spend_early(&firm).await;
+    firm
+}
+
+async fn spend_early(firm: &Firm) {
     firm.net.pay(NEXT, Output::new(1000, firm.account)).await.unwrap();
     let key = firm.folder.path().join("desk.key");
     let thief = format!("--from {} --key {}", firm.account, key.display());
     firm.run_in(1, &format!("pay {} 1000 {thief} --own-member", firm.payee)).unwrap();
-    firm
 }
 
 async fn serve_journal_of(firm: &Firm, home: &Path, head: usize) -> Service {
@@ -43,6 +47,45 @@ async fn history_that_is_said_to_be_gone_hides_no_early_spend() {
     // The lie is in the member's index of payments, which a wallet reads only at its own.
     config["members"][0]["own"] = json!(true);
     assert_fails(&firm.home_with("refused", &config), &firm.move_from(0, "first"), "feed_from");
+}
+
+#[tokio::test]
+async fn a_key_that_only_the_new_head_has_replaced_has_nothing_credited_that_it_took_back() {
+    let firm = firm_with_heads(2).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    spend_early(&firm).await;
+    let rekey = format!("rekey {} --no-key --only head --key {}", firm.account, firm.owner_key());
+    firm.run_in(1, &rekey).unwrap();
+    let home = firm.home_with("refused", &firm.config_in(1));
+    assert_fails(&home, &firm.move_from(0, "first"), "feed_from");
+}
+
+#[tokio::test]
+async fn a_key_that_only_the_main_ledger_has_revoked_gets_no_balance() {
+    let firm = firm_with_heads(2).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let revoke = format!("rekey {} --only ledger --key {}", firm.account, firm.owner_key());
+    firm.run_in(0, &revoke).unwrap();
+    let home = firm.home_with("next", &firm.config_in(1));
+    assert_fails(&home, "wallet init --after ../first/journal", "which was replaced");
+    run(&home, &firm.move_from(0, "first"));
+    let key = firm.folder.path().join("desk.key");
+    let theft = format!("pay {} 1 --from {} --key {}", firm.payee, firm.account, key.display());
+    assert!(firm.run_in(1, &theft).unwrap_err().contains("key"));
+    assert_eq!(firm.owned_in(1).await, FUNDS);
+}
+
+#[tokio::test]
+async fn a_key_that_only_the_wallets_file_has_replaced_is_not_set_again() {
+    let (firm, key) = (rekeyed_firm(2).await, "third.key");
+    new_key(&firm, key);
+    let mut config = firm.config_in(1);
+    config["accounts"]["desk"]["key"] = json!(format!("../{key}"));
+    run(&firm.home_with("next", &config), &firm.move_from(0, "first"));
+    let proof = firm.net.client(NEXT).unwrap().account(&firm.account).await.unwrap();
+    assert_eq!(proof.account.record.unwrap().key, None);
 }
 
 #[tokio::test]
@@ -68,19 +111,19 @@ async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
     firm.net.pay(NEXT, Output::new(1000, till)).await.unwrap();
     let thief = format!("--from {till} --key {} --own-member", file("till.key").display());
     firm.run_in(1, &format!("pay {} 1000 {thief}", firm.payee)).unwrap();
-    firm.run_in(1, &format!("rekey {till} --new-key {key} --key {owner} --only head")).unwrap();
 
     let (mut next, command) = (firm.config_in(1), firm.move_from(0, "first"));
     next["accounts"] = config["accounts"].take();
     let wallet = firm.serve("next", &next, |home| _ = run(home, &command)).await;
-    wallet.status_when(|it| it["role"] == "paying").await;
     let command = command.replace(&firm.owner_key(), &owner);
     let refusal = try_run(&wallet.home, &command).unwrap_err();
-    let feed = "/v1/incoming?account=till";
+    let feed = &format!("/v1/incoming?account=till&from={}", start_of_head(&wallet).await);
     let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");
     let is_answer = |it: &Value| is_held(it) || it["payments"].is_array();
     assert!(is_held(&wallet.until(Method::GET, feed, &Value::Null, is_answer).await));
 
+    // The refused move has set the key, so the wallet can begin the book that plain `init` needs.
+    wallet.status_when(|it| it["role"] == "paying").await;
     assert_fails(&firm.home_with("bare", &next), "wallet init", "feed_from");
 
     // The wallet runs on, and never reads this file.
@@ -237,7 +280,6 @@ async fn no_journal_passes_over_a_head_into_which_only_the_ids_were_brought() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a failed id is stopped after a head with no wallet")]
 async fn an_id_stays_failed_through_a_head_in_which_no_wallet_ran() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
@@ -247,8 +289,29 @@ async fn an_id_stays_failed_through_a_head_in_which_no_wallet_ran() {
     firm.close(1).await;
     let moving = |home: &Path| _ = run(home, &firm.move_from(1, "second"));
     let report = firm.serve("third", &firm.config_in(2), moving).await.pay_old("invoice", 1).await;
-    assert!(
-        report["status"] == "failed",
-        "known issue: a failed id is stopped after a head with no wallet"
-    );
+    assert_eq!([&report["status"], &report["code"]], ["failed", "head_settled"]);
+}
+
+#[tokio::test]
+async fn an_archive_alone_does_not_drop_an_unfinished_moves_debts() {
+    let firm = firm_with_heads(3).await;
+    firm.pay("invoice", 1).await;
+    firm.close(0).await;
+    firm.stop_at_the_end().await;
+    let command = firm.move_from(0, "first");
+    interrupt_after_mark(&firm, &firm.home_with("lost", &firm.config_in(1)), &command).await;
+    firm.close(1).await;
+    let archive = firm.folder.path().join("archive");
+    firm.run_in(1, &format!("archive save {}", archive.display())).unwrap();
+    let command =
+        format!("wallet move --key {} --archive ../archive --credited desk", firm.owner_key());
+    let home = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&home, &command, "did not finish");
+    run(&home, &format!("{command} --arrears drop"));
+    let mut order = firm.order("invoice", 1);
+    order["created_at"] = json!(Time(1));
+    let is_answer = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+    let wallet = serve_journal_of(&firm, &home, 2).await;
+    let answer = wallet.until(Method::POST, "/v1/payments", &order, is_answer).await;
+    assert_eq!(answer["error"]["code"], "pruned", "{answer}");
 }

@@ -1,12 +1,15 @@
 //! No journal follows a head unless it is known that the firm has had all its income there.
 
-use headwater_files::{Readers, write_new};
+use headwater_devnet::wait_for;
+use headwater_files::{Readers, read_json, write_new};
 use headwater_format::Output;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::feeds::{Shop, listed};
 use super::firm::{Firm, Service, dead_url};
-use super::next_heads::{firm_of_two_heads, settle};
+use super::later_heads::firm_with_heads;
+use super::next_heads::{NEXT, firm_of_two_heads, settle};
 use crate::support::*;
 
 const INIT: &str = "wallet init --after ../first/journal";
@@ -228,8 +231,7 @@ async fn a_copy_that_lacks_the_key_to_note_a_new_reader_gives_it_no_page() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a move misses a reader that came after the settlement")]
-async fn nor_by_a_reader_that_first_asks_such_a_wallet_after_the_settlement() {
+async fn a_reader_that_no_move_could_know_of_is_not_let_past_its_unread_income() {
     let (firm, config, _) = firm_of_two_heads().await;
     let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
     for amount in [250, 350] {
@@ -240,6 +242,107 @@ async fn nor_by_a_reader_that_first_asks_such_a_wallet_after_the_settlement() {
     let page = other.call(Method::GET, "/v1/incoming?limit=1", &json!({})).await;
     assert_eq!(page["caught_up"], false, "{page}");
     firm.stop_at_the_end().await;
-    let moved = crate::support::try_run(&firm.home_with("next", &config), INIT);
-    assert!(moved.is_err(), "known issue: a move misses a reader that came after the settlement");
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    let copy = firm.serve("copy", &config, |home| _ = run(home, "wallet init")).await;
+    for (wallet, query) in [(&next, ""), (&next, "?from=0"), (&next, "?from=1"), (&copy, "")] {
+        let reply = first_page(wallet, query).await;
+        assert_eq!(reply["error"]["code"], "pruned", "{reply}");
+        let moved = listed(wallet, &mut text(&reply["error"]["resume_from"]).into()).await;
+        assert_eq!(moved.last().unwrap()["kind"], "sweep");
+    }
+    let unread = listed(&other, &mut text(&page["next"]).into()).await;
+    assert_eq!(Vec::from_iter(unread.iter().map(|it| text(&it["amount"]))), ["250", "350"]);
+}
+
+#[tokio::test]
+async fn a_reader_is_not_forgotten_in_a_head_that_ends_before_it_asks() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "").await;
+    firm.process.stop().await.unwrap();
+    run(&firm.home_with("second", &firm.config_in(1)), &firm.move_from(0, "first"));
+    firm.net.pay(NEXT, Output::new(777, firm.account)).await.unwrap();
+    firm.close(1).await;
+    let home = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&home, &firm.move_from(1, "second"), "has asked for");
+}
+
+async fn first_page(wallet: &Service, query: &str) -> Value {
+    let is_answer = |it: &Value| it["error"]["code"] != "not_ready";
+    wallet.until(Method::GET, &format!("/v1/incoming{query}"), &Value::Null, is_answer).await
+}
+
+#[tokio::test]
+async fn the_next_head_has_a_gap_only_for_a_feed_that_was_neither_read_nor_vouched_for() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "&sub=all").await;
+    firm.process.stop().await.unwrap();
+    let next = firm.serve("next", &config, |home| _ = run(home, INIT)).await;
+    for query in ["", "?sub=all"] {
+        assert!(first_page(&next, query).await["payments"].is_array());
+    }
+    assert_eq!(first_page(&next, "?all_assets=true").await["error"]["code"], "pruned");
+    assert!(first_page(&next, "?all_assets=true&from=now").await["payments"].is_array());
+    let vouch = format!("{INIT} --credited desk");
+    let vouched = firm.serve("vouched", &config, |home| _ = run(home, &vouch)).await;
+    assert!(first_page(&vouched, "?all_assets=true").await["payments"].is_array());
+}
+
+/// Stops it once its journal shows that its webhook has posted all of the first head.
+async fn stop_once_posted(firm: &Firm, wallet: &Service) {
+    wallet.pay_old("late", 1).await;
+    let last = firm.net.ledger_client().settled_header(firm.head(0)).await.unwrap().unwrap().number;
+    let is_posted = || async {
+        let places: Value = read_json(&wallet.home.join("journal/webhook.json"))?;
+        let place = text(&places[0][firm.account.to_string()]).split('.').next().unwrap();
+        anyhow::ensure!(place.parse::<u64>()? > last, "it is at {place}");
+        Ok(())
+    };
+    wait_for(None, is_posted).await.unwrap();
+    wallet.process.stop().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_receivers_posts_do_not_stand_for_anothers() {
+    let (mut firm, mut config, _) = firm_of_two_heads().await;
+    let shop = Shop::of(&mut firm).await;
+    firm.restart_with(&firm.config).await;
+    let mut second = firm.config.clone();
+    second["webhook"]["url"] = json!(dead_url().await);
+    let other = firm.serve("second", &second, |home| _ = run(home, "wallet init")).await;
+    other.pay("after-the-start", 1).await;
+    settle(&firm).await;
+    other.stop_at_the_end().await;
+    stop_once_posted(&firm, &firm).await;
+    config["webhook"] = firm.config["webhook"].clone();
+    let home = firm.home_with("next", &config);
+    assert_fails(&home, INIT, "the book notes a reader");
+    let both = format!("{INIT} --after ../second/journal");
+    assert_fails(&home, &both, "may not have posted");
+    let (mended, url) = Shop::start().await;
+    second["webhook"]["url"] = json!(url);
+    other.restart_with(&second).await;
+    stop_once_posted(&firm, &other).await;
+    run(&home, &both);
+    assert_eq!(mended.posts().len(), shop.posts().len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_receiver_that_may_lack_the_last_heads_income_is_told_of_a_gap() {
+    let (mut firm, mut config, _) = firm_of_two_heads().await;
+    let known = Shop::of(&mut firm).await;
+    firm.restart_with(&firm.config).await;
+    settle(&firm).await;
+    stop_once_posted(&firm, &firm).await;
+    config["webhook"] = firm.config["webhook"].clone();
+    let _next = firm.serve("next", &config, |it| _ = run(it, &firm.move_from(0, "first"))).await;
+    let (unknown, url) = Shop::start().await;
+    config["webhook"]["url"] = json!(url);
+    let _copy = firm.serve("copy", &config, |home| _ = run(home, INIT)).await;
+    let moved = format!("moved from head {:.16}", firm.head(0).to_string());
+    assert!(known.until(&moved).await.iter().all(|it| it["type"] != "history.gone"));
+    assert_eq!(unknown.until(&moved).await[0]["type"], "history.gone");
 }

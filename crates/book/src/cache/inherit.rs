@@ -7,7 +7,7 @@ use std::io;
 use headwater_format::{Address, HeadId};
 use headwater_mutants::mutant;
 
-use super::{Cache, HEARSAY, Rows, for_each_record};
+use super::{Cache, FAILED, HEARSAY, Rows, for_each_record};
 use crate::memory::{MAX_FACTS, Memory, Progress};
 use crate::{Ending, Fact, IdHash, Origin, Record, Source, Task, Unpaid};
 
@@ -155,6 +155,11 @@ impl<R: Rows> Cache<R> {
             for_each_record(&old.rows, &[HEARSAY], |page| copy(page, true))?;
         }
         self.copy_dates(&old.rows)?;
+        // No book has these failures, if no wallet ran in the old head.
+        for_each_record(&old.rows, &[FAILED], |page| {
+            page.into_iter().try_for_each(|(key, order)| self.set_failure(key, &order))?;
+            self.write(false)
+        })?;
         // So that they stay failed even if a thief is first to link them.
         for task in tasks.iter().filter(|it| is_next_head && it.verdict == Some(Unpaid::Settled)) {
             self.set_created_at_ms(task.key, task.created_at_ms.unwrap_or(0))?;

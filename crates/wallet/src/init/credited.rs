@@ -7,21 +7,45 @@ use headwater_book::Signer;
 use headwater_format::{Address, Asset};
 use headwater_store::{Cursor, Lens};
 
-use super::Legacy;
+use super::{Legacy, OldJournal};
 use crate::incoming::Part;
 use crate::readers::{self, Facts};
 use crate::sub_accounts::SubAccounts;
 use crate::webhook::Delivered;
-use crate::{Setup, keys};
+use crate::{EarlierHeads, Setup, keys};
 
 /// Where money may have come in.
 pub type Pockets = BTreeSet<(Address, Asset)>;
 
+const PARTS: [Part; 2] = [Part::Own, Part::SubAccounts];
+
 /// What the old journals show of the firm's webhook and readers.
-struct Evidence {
+struct Evidence<'a> {
     settled: u64,
-    posted: Vec<Delivered>,
+    posted: Vec<Posted<'a>>,
     readers: Facts,
+    /// Of the head before theirs.
+    earlier: Vec<EarlierHeads>,
+}
+
+/// What one journal's webhook has posted.
+struct Posted<'a> {
+    accounts: &'a BTreeSet<Address>,
+    facts: Facts,
+    places: Delivered,
+}
+
+impl<'a> Posted<'a> {
+    fn by(OldJournal { folder, accounts, .. }: &'a OldJournal) -> Result<Self> {
+        let places = Delivered::read(folder, &mut Vec::new())?;
+        Ok(Self { accounts, facts: Facts::of([folder.as_path()])?, places })
+    }
+
+    /// Partners go on from each other's places, whatever their URLs.
+    fn stands_for(&self, other: &Self) -> bool {
+        self.facts.receivers() == other.facts.receivers()
+            || readers::are_partners(&self.facts, &other.facts)
+    }
 }
 
 fn addresses(signer: &Signer) -> impl Iterator<Item = Address> {
@@ -29,14 +53,13 @@ fn addresses(signer: &Signer) -> impl Iterator<Item = Address> {
 }
 
 impl Setup {
-    /// `credited` names the accounts for which the operator vouches. Those that are `under_way` have
-    /// begun to move, so only what is known to be unread holds them up.
+    /// Accounts that are `under_way` have begun to move, so only what is known to be unread holds them up.
     pub(crate) fn require_all_credited(
         &self,
         (legacy, pockets): (&Legacy, &Pockets),
-        credited: &[String],
         under_way: &[Address],
     ) -> Result<()> {
+        let credited = &legacy.credited;
         if let Some(name) = credited.iter().find(|it| !self.signers.contains_key(*it)) {
             bail!("--credited {name}: the wallet's file has no account of that name");
         }
@@ -45,12 +68,12 @@ impl Setup {
             _ => legacy.settled,
         };
         let Some(settled) = settled else { return Ok(()) };
-        let folders = || legacy.journals.iter().map(|it| it.folder.as_path());
-        let posted = folders().map(|it| Delivered::read(it, &mut Vec::new()));
+        let folders = legacy.journals.iter().map(|it| it.folder.as_path());
         let evidence = Evidence {
             settled,
-            posted: posted.collect::<Result<_>>()?,
-            readers: Facts::of(folders())?,
+            posted: legacy.journals.iter().map(Posted::by).collect::<Result<_>>()?,
+            earlier: folders.clone().map(EarlierHeads::read).collect::<Result<_>>()?,
+            readers: Facts::of(folders)?,
         };
         let unvouched = || self.signers.iter().filter(|it| !credited.contains(it.0));
         for (name, signer) in unvouched() {
@@ -80,13 +103,14 @@ impl Setup {
     fn unposted(&self, evidence: &Evidence, signer: &Signer) -> Option<String> {
         let (webhook, settled) = (self.remotes.webhook.as_ref(), evidence.settled);
         let lens = webhook.map_or(Lens::of(Asset::COIN), |it| it.lens);
-        let next = [Part::Own, Part::SubAccounts].into_iter().find_map(|part| {
+        let next = PARTS.into_iter().find_map(|part| {
             let is_wanted = webhook.is_some_and(|it| it.parts().contains(&part));
             let place = addresses(signer).find_map(|it| evidence.place_of(it, part, lens));
             // No place can be past a settlement on another ledger, so there only the file counts.
             let place = place.filter(|_| is_wanted || settled < u64::MAX);
             place.map(|it| it.snapshot).or(is_wanted.then_some(1)).filter(|it| *it <= settled)
-        })?;
+        });
+        let next = next.or_else(|| evidence.unposted_to_one_receiver(signer))?;
         Some(format!(
             "the webhook may not have posted that from snapshot {next} on: run the wallet there until \
              it has, and give its journal as --after"
@@ -109,9 +133,24 @@ impl Setup {
     }
 }
 
-impl Evidence {
+impl Evidence<'_> {
     fn place_of(&self, account: Address, part: Part, lens: Lens) -> Option<Cursor> {
-        self.posted.iter().filter_map(|it| it.least((account, part), lens)).max()
+        self.posted.iter().filter_map(|it| it.places.least((account, part), lens)).max()
+    }
+
+    /// The first snapshot that some copy's receiver may lack, however far the others have got.
+    fn unposted_to_one_receiver(&self, signer: &Signer) -> Option<u64> {
+        let posts = |it: &&Posted| self.settled < u64::MAX && !it.facts.receivers().is_empty();
+        self.posted.iter().filter(posts).find_map(|copy| {
+            let account = addresses(signer).find(|it| copy.accounts.contains(it))?;
+            PARTS.into_iter().find_map(|part| {
+                let same = self.posted.iter().filter(|it| it.stands_for(copy));
+                let places =
+                    same.filter_map(|it| it.places.least((account, part), Lens::of(Asset::COIN)));
+                let next = places.max().map(|it| it.snapshot).or((part == Part::Own).then_some(1));
+                next.filter(|it| *it <= self.settled)
+            })
+        })
     }
 
     fn unread(&self, signer: &Signer) -> Option<String> {
@@ -125,7 +164,11 @@ impl Evidence {
     /// An account that credits from its feeds may have money of a kind for which it never asked.
     fn unasked(&self, signer: &Signer, pockets: &Pockets) -> Option<String> {
         let (account, coin) = (signer.address, Lens::of(Asset::COIN));
-        if !self.readers.has_reader_of(account) && self.place_of(account, Part::Own, coin).is_none()
+        // The head may have ended before the reader of the one before had asked there.
+        let was_read = |it| self.earlier.iter().any(|earlier| earlier.backlog.was_read(it));
+        if !self.readers.has_reader_of(account)
+            && !addresses(signer).any(was_read)
+            && self.place_of(account, Part::Own, coin).is_none()
         {
             return None;
         }

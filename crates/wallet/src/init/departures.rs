@@ -39,6 +39,20 @@ impl Setup {
         Ok(arrivals)
     }
 
+    /// For when no journal tells of them. A move that has finished has left a signpost.
+    pub(super) async fn unfinished_moves_into(
+        &self,
+        head: HeadId,
+        records: &Records,
+    ) -> Result<BTreeSet<(HeadId, Address)>> {
+        let mut accounts = self.listed();
+        accounts.retain(|account| !records.keys().any(|it| it.is_signpost_of(*account)));
+        if accounts.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        MarkReader::new(self.verifier.ledger()?).sources(head, &accounts).await
+    }
+
     /// Fails if the main ledger shows a move of one of these accounts into the old head, which its
     /// `records` do not show as finished.
     pub(crate) async fn require_arrivals(
@@ -48,6 +62,7 @@ impl Setup {
         accounts: &[Address],
     ) -> Result<()> {
         let (mut heads, mut reader) = (legacy.heads(), MarkReader::new(self.verifier.ledger()?));
+        heads.extend(legacy.cut_short.iter().map(|it| it.0));
         for journal in &legacy.journals {
             heads.extend(journal.contents.cache.past()?.heads);
         }

@@ -6,6 +6,7 @@ use headwater_format::Address;
 use super::{Legacy, OldJournal};
 use crate::archives::Archived;
 use crate::moving::lacks_ids_of;
+use crate::readers::{Backlog, Facts};
 use crate::{EarlierHeads, Setup};
 
 impl Setup {
@@ -34,7 +35,10 @@ impl Setup {
 
     pub(super) fn earlier_heads(&self, legacy: &Legacy, is_first: bool) -> Result<EarlierHeads> {
         let follows = legacy.settled_ms > 0 || legacy.may_follow_a_head;
+        let unvouched = self.signers.iter().filter(|it| follows && !legacy.credited.contains(it.0));
+        let readers = Facts::of(legacy.journals.iter().map(|it| it.folder.as_path()))?;
         let mut new = EarlierHeads {
+            backlog: Backlog::new(unvouched.map(|it| it.1.address).collect(), readers),
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
             accounts: self.addresses().into_values().filter(|_| follows).collect(),

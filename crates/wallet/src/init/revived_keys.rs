@@ -51,7 +51,11 @@ impl Setup {
             let (account, first) = (signer.address, signer.address.account);
             let uses_first = first == Some(signer.key.public());
             let last = last_keys.get(&account);
-            if first.is_none() || (uses_first && last == Some(&first)) {
+            let is_kept = uses_first && last == Some(&first);
+            // A key that was stolen after its head had stopped is revoked only on the main ledger.
+            if first.is_none()
+                || (is_kept && verifier.ledger()?.revocation(&account).await?.is_none())
+            {
                 continue;
             }
             let ask = |it: Node| async move { verifier.record(&it.client, account).await };

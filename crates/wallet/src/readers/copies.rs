@@ -66,6 +66,12 @@ fn id_of(folder: &Path) -> Result<String> {
     Ok(hash.to_string()[..ID_DIGITS].into())
 }
 
+/// Each is one journal's. A restored backup knows its original too, but is not known to it.
+pub fn are_partners(one: &Facts, other: &Facts) -> bool {
+    let knows = |a: &Facts, b: &Facts| a.after(KNOWS).any(|id| b.after(IS).any(|it| it == id));
+    knows(one, other) && knows(other, one)
+}
+
 /// Why the journals with these facts may not know of a reader.
 pub fn why_unknown(facts: &Facts) -> Option<&'static str> {
     let given = BTreeSet::from_iter(facts.after(IS));

@@ -171,10 +171,25 @@ async fn list_incoming(
         Some(cursor) => feed.places_in(cursor)?,
     };
     feed.meet(&mut places);
+    // A reader that names a place chooses to skip what came before it.
+    let wants_all =
+        query.from.is_none() || (!places.is_marked && places.furthest() <= Cursor::start_of(1));
+    let is_behind = |it| service.backlog.has_reader(&service.accounts[name], it);
+    let gap = (wants_all && reader.as_ref().is_some_and(is_behind)).then(|| feed.cursor(&places));
+    let wait = if gap.is_some() { Duration::ZERO } else { wait };
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,
         Err(error) => return Err(offer_what_is_kept(error, places, &feed)),
     };
+    // History that is gone in this head is a wider gap, so that error goes first.
+    if let Some(again) = gap {
+        let message = format!(
+            "this feed lacks what the account got in the head before, and shows a moved balance as a \
+             `sweep`. Nothing shows that this token has read that head's feed to its end: do so at a \
+             wallet there, or credit it from a statement, and go on with from={again}"
+        );
+        return Err(ApiError::new(ErrorCode::Pruned, message).resuming_from(again).into());
+    }
     if page.payments.iter().any(|it| places.may_have_had(&it.address, it.at)) {
         places.accept_strangers();
         let again = feed.cursor(&places);

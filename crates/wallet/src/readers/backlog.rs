@@ -1,0 +1,56 @@
+//! A feed has only its own head's payments. No move can know of every reader, so the next head takes
+//! each for behind, unless the old journals have shown that it is not.
+//! See `journal/bugs/a-move-did-not-know-a-reader.md`.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::Address;
+
+use super::{DONE, Facts, Reader, WEBHOOK};
+use crate::incoming::{Account, Part};
+
+/// Who may lack income of the head before.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Backlog {
+    /// Those for which the operator has not vouched.
+    accounts: Vec<Address>,
+    /// The facts of the readers and receivers that have had all.
+    finished: BTreeSet<String>,
+}
+
+impl Backlog {
+    /// Every webhook among the `old` facts must have posted all.
+    pub fn new(accounts: Vec<Address>, Facts(mut old): Facts) -> Self {
+        old.retain(|it| it.ends_with(DONE) || it.starts_with(WEBHOOK));
+        Self { accounts, finished: old }
+    }
+
+    /// Whether any reader has finished one of its feeds in the head before.
+    pub fn was_read(&self, account: Address) -> bool {
+        let start = format!("{account},");
+        self.finished.range(start.clone()..).next().is_some_and(|it| it.starts_with(&start))
+    }
+
+    pub fn has_reader(&self, account: &Account, reader: &Reader) -> bool {
+        let feeds = [reader.part, Part::All].map(|part| [(part, reader.asset), (part, None)]);
+        let has_finished = |account| {
+            feeds.as_flattened().iter().any(|&(part, asset)| {
+                self.finished.contains(&(Reader { account, part, asset, ..*reader }.name() + DONE))
+            })
+        };
+        self.has(account) && !addresses(account).any(has_finished)
+    }
+
+    pub fn has_receiver(&self, account: &Account, receiver: &str) -> bool {
+        self.has(account) && !self.finished.contains(&format!("{WEBHOOK}{receiver}"))
+    }
+
+    fn has(&self, account: &Account) -> bool {
+        addresses(account).any(|it| self.accounts.contains(&it))
+    }
+}
+
+fn addresses(account: &Account) -> impl Iterator<Item = Address> {
+    account.formers.iter().copied().chain([account.address])
+}
