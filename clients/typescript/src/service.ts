@@ -92,6 +92,8 @@ const Report = z.object({
     })
     .optional(),
   code: z.string().optional(),
+  /** Transfers by which another holder of the keys has paid under this id. */
+  other_payments: z.array(Hex32).optional(),
 });
 /** Until it is `final`, send the same order again, and never pay another way. */
 export type Report = z.output<typeof Report>;

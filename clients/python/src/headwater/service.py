@@ -88,6 +88,7 @@ class Report(Model):
     payout: Payout | None = None
     offer: Terms | None = None
     code: str | None = None
+    other_payments: list[Hex32] = Field(default_factory=list)
 
 
 class Refused(Model):

@@ -83,6 +83,9 @@ pub struct Report {
     pub transfer: Option<TransferId>,
     pub snapshot: Option<u64>,
     pub payout: Option<Payout>,
+    /// Transfers by which another holder of the keys has paid under this id.
+    #[serde(default)]
+    pub other_payments: Vec<TransferId>,
 }
 
 /// A saved withdrawal on the main ledger.
@@ -281,4 +284,13 @@ pub struct SubAccountToken {
     pub token: String,
     pub scope: Scope,
     pub id_prefix: String,
+}
+
+#[test]
+fn a_report_names_other_payments_under_its_id() {
+    let others = [TransferId([7; 32])];
+    let report = serde_json::json!({
+        "status": "cancelled", "final": true, "message": "", "other_payments": others,
+    });
+    assert_eq!(Report::deserialize(report).unwrap().other_payments, others);
 }
