@@ -204,3 +204,37 @@ async fn a_store_gives_the_final_state_from_a_groups_several_folders_and_below_a
         .unwrap();
     read(&own);
 }
+
+#[tokio::test]
+async fn a_store_whose_history_starts_late_gives_the_whole_state() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let owner = Address::owner_only(SecretKey::generate().public());
+    pair.net.pay(member(1), Output::new(777, owner)).await.unwrap();
+    let add_settings = |net: &Net, index, table: &str| {
+        let file = net.folder(member(index)).join("node.toml");
+        net.member(member(index)).kill();
+        fs::write(&file, fs::read_to_string(&file).unwrap() + "\n" + table).unwrap();
+    };
+    add_settings(&pair.net, 1, "[history]\nkeep_days = 1e-8\n");
+    pair.net.member(member(1)).start().unwrap();
+    pair.outgrow_the_logs().await;
+    pair.net.wait_for_status(member(1), |it| it.history_from > 1).await;
+
+    let stored = stored_folder(&pair.net);
+    add_settings(&pair.net, 0, &store_in(&pair.net.folder(member(0))));
+    fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
+    pair.net.member(member(0)).start().unwrap();
+    pair.net.wait_for_status(member(0), |it| it.history_from > 1).await;
+    pair.net.wait_until_all_saving().await.unwrap();
+    pair.trade(20).await;
+
+    let (net, manifest) = (&pair.net, &pair.net.plan().manifests[0]);
+    net.client(member(1)).unwrap().close(manifest.head_id()).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    let last = net.ledger_client().settled_header(manifest.head_id()).await.unwrap().unwrap();
+    let read =
+        || async { final_state(manifest, &last, None, Some(&Archive::open_after_gaps(&stored)?)) };
+    let state = wait_for(Some(net.member(member(0))), read).await.unwrap();
+    let (entries, _) = state.addresses(&owner.owner, Asset::COIN, None, usize::MAX);
+    assert!(entries.iter().any(|it| it.amount == 777), "{entries:?}");
+}

@@ -67,6 +67,12 @@ impl Database {
         self.expired_before().min(self.base() + 1)
     }
 
+    /// The round after those that are lost for good, once the base checkpoint can take their place.
+    pub fn replaceable_loss_end(&self) -> Option<u64> {
+        let first = self.history_from();
+        (first > self.expired_before().max(1) && first <= self.base() + 1).then_some(first)
+    }
+
     /// Those of the `complete` checkpoints that must stay. None if history is whole from round 1.
     pub(crate) fn pinned_checkpoints(
         &self,

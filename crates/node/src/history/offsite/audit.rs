@@ -39,6 +39,8 @@ pub struct Findings {
     /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
     pub gap: Option<Range<u64>>,
     pub checkpoint: Option<super::checkpoints::Checked>,
+    /// [`Database::replaceable_loss_end`] at the last audit.
+    pub loss_end: Option<u64>,
 }
 
 /// Or a node that is restarted often would never get to the end.
@@ -54,6 +56,9 @@ impl Offsite {
                 return self.bucket.has_marker("store").await.map(|_| false);
             }
             let settlement = self.store_settlement().await;
+            if self.db.replaceable_loss_end() > self.findings.borrow().loss_end {
+                self.findings.borrow_mut().next_audit = None;
+            }
             if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
                 let volumes = self.db.volumes();
                 self.audit().await?;

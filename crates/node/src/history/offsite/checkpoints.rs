@@ -1,5 +1,5 @@
-//! Gives the store a checkpoint before any part expires there. So the store alone can always rebuild
-//! the state that the head settles on, and pay its outside owners.
+//! Gives the store a checkpoint before any part expires there, and if early rounds are lost. So the
+//! store alone can rebuild the state that the head settles on, and pay its outside owners.
 
 use std::collections::BTreeMap;
 
@@ -24,13 +24,15 @@ pub struct Checked {
 impl Offsite {
     /// Returns the first round whose part the store must keep.
     pub(super) async fn store_checkpoint(&self) -> Result<u64> {
-        let wanted = self.db.deletable_before();
-        if wanted <= 1 {
+        let (wanted, loss_end) = (self.db.deletable_before(), self.db.replaceable_loss_end());
+        self.findings.borrow_mut().loss_end = loss_end;
+        let needed = wanted.max(loss_end.unwrap_or(0));
+        if needed <= 1 {
             return Ok(wanted);
         }
         let listing = self.list_checkpoints().await?;
         let mut number = self.newest_whole_checkpoint(&listing).await?;
-        if number + 1 < wanted {
+        if number + 1 < needed {
             number = self.db.hold_base();
             let uploaded = self.upload_checkpoint(number).await;
             self.db.release_base();
