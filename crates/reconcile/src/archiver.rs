@@ -144,8 +144,8 @@ impl Archiver {
         self.prove_taken().await
     }
 
-    /// Takes rounds until the head has settled, and outlasts absences of the member and the ledger.
-    /// Cancel-safe.
+    /// Takes rounds until the head has settled or the firm has left, and outlasts absences of the
+    /// member and the ledger. Cancel-safe.
     pub async fn follow(&mut self) -> Result<()> {
         let mut is_away = false;
         loop {
@@ -162,6 +162,10 @@ impl Archiver {
                     }
                 }
                 Err(error) => return Err(error),
+            }
+            // Its node gets no more rounds, and never shows the settlement.
+            if self.client.status().await.is_ok_and(|it| it.member.membership == Membership::Left) {
+                return self.catch_up().await;
             }
             if self.written_at.elapsed() >= FILE_AGE {
                 self.write()?;

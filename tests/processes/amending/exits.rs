@@ -265,3 +265,17 @@ async fn a_firm_that_left_as_another_joined_gives_receipts() {
     receipt.verify(&net.plan().manifests[0], None).unwrap();
     receipt.verify(&newest, None).unwrap();
 }
+
+#[tokio::test]
+async fn a_followed_archive_ends_when_its_firm_has_left() {
+    let net = Net::funded(spec(2)).await;
+    let (paid, books) = (net.send(1, 0, 5).await, net.root().join("books"));
+    let client = net.client(member(1)).unwrap();
+    let mut archiver =
+        headwater_reconcile::Archiver::open(client, None, None, &books).await.unwrap();
+    let following = tokio::time::timeout(std::time::Duration::from_secs(240), archiver.follow());
+    let (followed, _joiner) = tokio::join!(following, replace_member_1(&net));
+    let error = followed.expect("it still follows").unwrap_err();
+    assert!(error.to_string().contains("has left the head"), "{error:#}");
+    assert!(archiver.finish().unwrap().last >= Some(paid));
+}

@@ -207,21 +207,21 @@ async fn a_store_gives_the_final_state_from_a_groups_several_folders_and_below_a
 
 #[tokio::test]
 async fn a_store_whose_history_starts_late_gives_the_whole_state() {
-    let mut pair = Pair::start(|_| String::new()).await;
+    let mut pair = Pair::start(store_in).await;
     let owner = Address::owner_only(SecretKey::generate().public());
     pair.net.pay(member(1), Output::new(777, owner)).await.unwrap();
-    let add_settings = |net: &Net, index, table: &str| {
-        let file = net.folder(member(index)).join("node.toml");
-        net.member(member(index)).kill();
-        fs::write(&file, fs::read_to_string(&file).unwrap() + "\n" + table).unwrap();
-    };
-    add_settings(&pair.net, 1, "[history]\nkeep_days = 1e-8\n");
+    let file = pair.net.folder(member(1)).join("node.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "\n[history]\nkeep_days = 1e-8\n")
+        .unwrap();
+    pair.net.member(member(1)).kill();
     pair.net.member(member(1)).start().unwrap();
     pair.outgrow_the_logs().await;
     pair.net.wait_for_status(member(1), |it| it.history_from > 1).await;
 
     let stored = stored_folder(&pair.net);
-    add_settings(&pair.net, 0, &store_in(&pair.net.folder(member(0))));
+    pair.until(|| stored.join("manifest.json").exists()).await;
+    pair.net.member(member(0)).kill();
+    files_in(&stored, ".part").into_iter().try_for_each(fs::remove_file).unwrap();
     fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
     pair.net.member(member(0)).start().unwrap();
     pair.net.wait_for_status(member(0), |it| it.history_from > 1).await;
