@@ -8,4 +8,4 @@
 
 **Fix.** It also gets one, without waiting for the daily audit, once the base checkpoint lies past rounds that are lost for good. That costs such a store the room for one checkpoint.
 
-**Test.** `a_store_whose_history_starts_late_gives_the_whole_state`, seen to fail.
+**Test.** `a_store_whose_history_starts_late_gives_the_whole_state`. It was not run without the fix. The tester's script failed before the fix, and passes now.
