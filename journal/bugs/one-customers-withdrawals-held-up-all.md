@@ -8,6 +8,8 @@
 
 **Options.** Picking among addresses when signing does not work, as the head takes only the first few and the rest are signed anew, so the same addresses would lead each time. A limit for each customer would refuse orders that are fine.
 
+A model tester broke the first try on real processes. A list took along an order from the far end of a backlog, and newcomers then got turns after that one. So a payment now moves the present turn on by no more than its share. `a_list_from_both_ends_of_a_backlog_puts_nobody_behind_that` shows it, with a mutant.
+
 **Cost.** An address's backlog now shares the places with later withdrawals of other addresses. Turns are not stored, so a restart begins a new round.
 
 **Test.** `one_addresss_backlog_of_withdrawals_holds_up_no_other_address`. Its mutant goes by arrival, and fails.

@@ -16,12 +16,16 @@ const ONE_PLACE: u64 = MAX_LISTED as u64;
 pub struct Rota {
     /// The turn of each pending withdrawal.
     waiting: BTreeSet<(Address, u64)>,
-    /// The latest turn that has been paid.
+    /// The turn that payments have reached.
     served: u64,
 }
 
 fn withdrawer(task: &Task) -> Option<Address> {
     task.order.as_ref().filter(|order| order.output.to_main_ledger).map(|order| order.from)
+}
+
+fn share(task: &Task) -> u64 {
+    if task.is_bulk { 1 } else { ONE_PLACE }
 }
 
 impl Rota {
@@ -30,8 +34,7 @@ impl Rota {
         let from = withdrawer(task).filter(|_| !mutant("wallet-withdraws-by-arrival"));
         let Some(from) = from else { return 0 };
         let last = self.waiting.range((from, 0)..=(from, u64::MAX)).next_back();
-        let share = if task.is_bulk { 1 } else { ONE_PLACE };
-        last.map_or(0, |last| last.1 + share).max(self.served + ONE_PLACE)
+        last.map_or(0, |last| last.1 + share(task)).max(self.served + ONE_PLACE)
     }
 
     pub fn count(&mut self, task: &Task, turn: u64, is_in: bool) {
@@ -42,7 +45,9 @@ impl Rota {
         }
     }
 
-    pub fn note_paid(&mut self, turn: u64) {
-        self.served = self.served.max(turn);
+    /// A list takes along orders whose turn is far off, so each counts for no more than its share.
+    pub fn note_paid(&mut self, task: &Task, turn: u64) {
+        let most = if mutant("wallet-skips-turns") { turn } else { self.served + share(task) };
+        self.served = self.served.max(turn.min(most));
     }
 }

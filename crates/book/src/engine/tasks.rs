@@ -345,7 +345,7 @@ impl<R: Rows> Engine<R> {
         };
         self.wholes.note_ending(&task, &record);
         if record.is_paid() {
-            self.lines.rota.note_paid(turn);
+            self.lines.rota.note_paid(&task, turn);
         }
         // The book has no order for such an id, and a resend must still match the one taken here.
         if !record.is_paid() && record.order.is_none() {

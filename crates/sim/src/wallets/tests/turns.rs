@@ -66,7 +66,7 @@ fn one_addresss_backlog_of_withdrawals_holds_up_no_other_address() {
             world.withdrawal("own", 1).is_bulk = is_bulk;
             let _ = world.send(0, "own", MAIN)?;
             world.wait(31)?;
-            // The member has six of the backlog already, which it has called pending.
+            // The member may have some of the backlog already, which it has called pending.
             for _ in 0..9 {
                 world.head.pay_out_below(world.head.paid_out + 1);
                 world.wait(5)?;
@@ -77,6 +77,35 @@ fn one_addresss_backlog_of_withdrawals_holds_up_no_other_address() {
         };
         assert_needs("wallet-withdraws-by-arrival", Promise::W3, story, is_saved);
     }
+}
+
+#[test]
+fn a_list_from_both_ends_of_a_backlog_puts_nobody_behind_that() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.fill_the_unpaid_list()?;
+        for number in 0..=60 {
+            let id = format!("backlog-{number}");
+            world.withdrawal(&id, 1).is_bulk = number % 60 == 0;
+            let _ = world.send(0, &id, SIDE)?;
+        }
+        world.wait(31)?;
+        for step in 0..10 {
+            if step == 5 {
+                assert!(is_saved(&world.look(0, "backlog-60")?));
+                world.withdrawal("own", 1);
+                let _ = world.send(0, "own", MAIN)?;
+                world.wait(10)?;
+            }
+            world.head.pay_out_below(world.head.paid_out + 5);
+            world.wait(10)?;
+        }
+        let reply = world.look(0, "own")?;
+        require!(W3, !is_pending(&reply), "the backlog has taken every place");
+        Ok(reply)
+    };
+    assert_needs("wallet-skips-turns", Promise::W3, story, is_saved);
 }
 
 #[test]
