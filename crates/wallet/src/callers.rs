@@ -78,7 +78,8 @@ fn is_good(access: &Access, task: &Task, sender: &Sender) -> bool {
 /// The aliases of the order's tokens that this wallet itself finds good.
 pub fn vouched_for(access: &Access, task: &Task) -> Vec<Hash> {
     let listed = task.senders.iter().filter(|it| it.is_listed() && is_good(access, task, it));
-    let customer = task.token.filter(|_| task.senders.is_empty()).map(of_customer);
+    let is_sure = task.senders.is_empty() || task.senders.iter().any(|it| it.judged_by.is_none());
+    let customer = task.token.filter(|_| is_sure).map(of_customer);
     listed.map(|it| own_hash(access, it)).chain(customer).map(alias).collect()
 }
 

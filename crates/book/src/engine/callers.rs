@@ -21,12 +21,22 @@ pub struct Callers {
     /// Such orders that go on, as the partner has just said that it has one. This is never stored,
     /// since the token could leave the partner's file unseen.
     vouched: BTreeSet<IdHash>,
+    /// Orders that were handed over as a customer's, which the partner has yet to bear out.
+    unconfirmed: BTreeSet<IdHash>,
     /// How many pending ids each has that have no order.
     cancellations: BTreeMap<Option<Caller>, usize>,
 }
 
 fn first_token(task: &Task) -> Option<Caller> {
     task.senders.first().map(|sender| sender.token)
+}
+
+/// Whether it is said to be a customer's, and only tokens of the file stand behind that.
+fn is_handed_for_customer(task: &Task) -> bool {
+    task.token.is_some()
+        && !task.senders.is_empty()
+        && task.senders.iter().all(|sender| sender.judged_by.is_some())
+        && !mutant("wallet-ties-customers-to-the-partner")
 }
 
 impl Callers {
@@ -83,6 +93,12 @@ impl<R: Rows> Engine<R> {
         held.union(vouched).copied().collect()
     }
 
+    /// Ask the partner about these now, so that they outlast the token that it has handed them over with.
+    pub fn take_unconfirmed_orders(&mut self) -> BTreeSet<IdHash> {
+        self.follow_callers();
+        std::mem::take(&mut self.callers.unconfirmed)
+    }
+
     /// The partner has just said that its file has a good token of this order. That counts until
     /// it is next asked, or this wallet takes over.
     pub fn release_if_held(&mut self, key: IdHash) {
@@ -131,6 +147,13 @@ impl<R: Rows> Engine<R> {
         let order = self.open[&key].task.order.as_ref().map(at_present);
         if !request.is_look() && order.is_some() && request.action.order() == order.as_ref() {
             self.add_senders(key, &request.senders);
+            let task = &mut self.open.get_mut(&key).expect("it is pending").task;
+            let is_from_its_customer = request.senders.is_empty() && request.token == task.token;
+            if is_from_its_customer && is_handed_for_customer(task) {
+                task.senders.clear();
+                self.effects.tasks.push(task.clone());
+                self.callers.unchecked.push(key);
+            }
         }
     }
 
@@ -140,6 +163,9 @@ impl<R: Rows> Engine<R> {
             let Some(open) = self.open.get(&key).filter(|it| it.task.verdict.is_none()) else {
                 continue;
             };
+            if self.callers.has_partner && is_handed_for_customer(&open.task) {
+                self.callers.unconfirmed.insert(key);
+            }
             let has_changed = match self.is_wanted(&open.task) {
                 true => self.callers.held.remove(&key),
                 false if self.callers.has_partner => self.callers.held.insert(key),

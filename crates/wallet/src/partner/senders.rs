@@ -32,11 +32,13 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
     loop {
         sleep(INTERVAL).await;
         let look = |wallet: &mut Wallet| {
-            let held = wallet.held_orders();
+            let (held, unconfirmed) = (wallet.held_orders(), wallet.take_unconfirmed_orders());
             // A standby asks ahead, as its partner may be gone by the time that it takes over.
             let tasks = match wallet.stands_by() {
                 true => wallet.open_tasks(usize::MAX),
-                false => held.iter().filter_map(|key| wallet.open_task(*key)).collect(),
+                false => {
+                    held.union(&unconfirmed).filter_map(|key| wallet.open_task(*key)).collect()
+                }
             };
             (held, tasks, wallet.stands_by())
         };

@@ -66,3 +66,29 @@ fn the_partners_word_counts_only_if_it_is_given_while_this_wallet_pays() {
         }
     }
 }
+
+#[test]
+fn an_order_that_its_customer_has_sent_here_too_outlasts_the_token_that_handed_it_over() {
+    let asked_and_held = || {
+        let (mut world, key) = (World::scripted(0, true).unwrap(), IdHash::of("rent"));
+        world.serve(0).unwrap();
+        world.invoice("rent", 5);
+        let token = Some(SeriesId::new(&world.address(MAIN), 1));
+        let own = Request { token, ..world.order_for(0, "rent", MAIN) };
+        let engine = world.engine(0);
+        engine.judge_callers_by(|_, _| true, true);
+        let handed =
+            Request { senders: vec![Sender { token: NEW, judged_by: Some(OLD) }], ..own.clone() };
+        assert!(is_pending(&engine.request(handed).unwrap()));
+        let is_asked = engine.take_unconfirmed_orders().contains(&key);
+        assert!(is_pending(&engine.request(own).unwrap()));
+        engine.judge_callers_by(|_, _| false, true);
+        engine.check_callers();
+        (is_asked, engine.held_orders().contains(&key))
+    };
+    assert_eq!(asked_and_held(), (true, false));
+    assert_eq!(
+        with_mutant("wallet-ties-customers-to-the-partner", asked_and_held),
+        Some((false, true))
+    );
+}
