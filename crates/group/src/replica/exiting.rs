@@ -33,11 +33,18 @@ impl Replica {
         }
     }
 
-    /// A mate with no trouble takes over from a leader that lacks the ledger. Any other can still
+    /// A sound follower takes over from a leader that lacks the ledger. Any other mate can still
     /// count the blocks for it, and send its close.
     pub(super) fn borrow_mates_tip(&mut self) {
-        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        let tips = healths.filter(|it| it.trouble.is_some()).filter_map(|it| it.tip);
+        let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        let takes_part = |it: Health| it.role == NodeRole::Follower && !it.is_disk_hung;
+        // With no such follower it makes way instead.
+        let stays = self.stage.is_leading()
+            && healths().any(takes_part)
+            && !mutant("take-any-untroubled-mate-for-an-heir");
+        let is_out = |it: &Health| it.is_disk_hung && it.role != NodeRole::Follower;
+        let is_no_heir = |it: &Health| it.trouble.is_some() || (stays && is_out(it));
+        let tips = healths().filter(is_no_heir).filter_map(|it| it.tip);
         let is_needed =
             !self.member.outlook().gets_through && !mutant("count-only-the-leaders-lease");
         self.tell(GroupNews::MatesTip(tips.max_by_key(|it| it.height).filter(|_| is_needed)));
