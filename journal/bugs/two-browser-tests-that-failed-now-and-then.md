@@ -17,3 +17,6 @@ Another test had been changed to pass over such rows, which would also have hidd
 Old figures now have an alarm of their own, which is a warning. The exception is gone from the second test, and the first waits for its top rows, and prints the page if they do not come.
 
 **Tests:** "a lost ledger is no firm's fault" in `troubles.test.js`, `overview.test.js`, and the hung disk in the server's `outages.rs`.
+
+Later, two tests of a stall failed on a very busy machine, as if a group had elected a leader during the pause. Such a leader shows `Recovering`, names the paused member and goes on counting down, as a new test with a hand-over shows.
+The first test now has lone members, with the same assertions. The second judges its first trial in which no term has changed.

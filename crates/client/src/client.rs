@@ -423,7 +423,7 @@ impl Client {
 
     /// Closes the head on the main ledger. `head` confirms it.
     pub async fn close(&self, head: HeadId) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) })).await
+        self.ending(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) })).await
     }
 
     /// As [`Self::close`], unless the member lacks that snapshot. One that has not heard every peer
@@ -431,12 +431,18 @@ impl Client {
     pub async fn close_from(&self, head: HeadId, least_snapshot: u64) -> Result<Accepted, Error> {
         let (confirm, least_snapshot) = (Some(head), Some(least_snapshot));
         let order = headwater_api::CloseOrder { confirm, least_snapshot };
-        self.json(self.post("/v1/head/close").json(&order)).await
+        self.ending(self.post("/v1/head/close").json(&order)).await
     }
 
     /// Proposes to end the head with no window. `head` confirms it.
     pub async fn end(&self, head: HeadId) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) })).await
+        self.ending(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) })).await
+    }
+
+    /// It cannot be taken back, so several nodes may get it.
+    async fn ending(&self, request: RequestBuilder) -> Result<Accepted, Error> {
+        let holders = crate::holders::Holders::of_an_ending();
+        Ok(self.nodes.order(request, from_json, &holders).await?.reply)
     }
 
     /// Puts off the member's own close after a stall.

@@ -1,4 +1,4 @@
-//! Which wallets may hold a whole batch. A refusal speaks only for the try that gets it.
+//! Which servers may hold a whole batch, or an order to end the head. A refusal speaks only for the try that gets it.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -11,9 +11,14 @@ use crate::Error;
 pub struct Holders {
     /// The server of each try that is not known to be over.
     servers: Mutex<Vec<String>>,
+    ends_the_head: bool,
 }
 
 impl Holders {
+    pub fn of_an_ending() -> Self {
+        Self { ends_the_head: true, ..Self::default() }
+    }
+
     pub fn note_try(&self, server: String) {
         self.servers().push(server);
     }
@@ -28,16 +33,29 @@ impl Holders {
 
     /// It ends no earlier try, as one with no reply may still be on its way to the same wallet.
     pub fn note_refusal(&self, server: &str, code: ErrorCode) {
-        if code.http_status() < 500 || matches!(code, ErrorCode::NotReady | ErrorCode::Busy) {
+        // A group's node also says that of an order which its leader has not answered.
+        let is_unready = code == ErrorCode::NotReady && !self.ends_the_head;
+        if code.http_status() < 500 || code == ErrorCode::Busy || is_unready {
             self.note_over(server);
         }
     }
 
-    /// A batch's refusal stands only if no holder is left.
+    /// A refusal stands only if no holder is left.
     pub fn for_all_tries(&self, error: Error) -> Error {
         match self.servers().first() {
             Some(url) if error.code() == Some(ErrorCode::InsufficientFunds) => {
                 Error::MayBeTaken { url: url.clone() }
+            }
+            Some(url)
+                if self.ends_the_head
+                    && let Error::Api(refusal) = &error =>
+            {
+                let mut refusal = refusal.clone();
+                refusal.message = format!(
+                    "{url} has had the order, and may still carry it out. One answer was: {}",
+                    refusal.message
+                );
+                refusal.into()
             }
             _ => error,
         }

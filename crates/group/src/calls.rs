@@ -2,7 +2,7 @@
 //! leads, and again to the next if that one does not answer. No transfer, read or close waits in
 //! silence past its deadline. That moves, up to a limit, while a leader works through a backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
@@ -65,6 +65,8 @@ pub(crate) struct Calls {
     unsent: Vec<Ticket>,
     /// How many leaders may have had each open order.
     order_sends: BTreeMap<Ticket, u32>,
+    /// The closes that this node's own member has been given besides, whatever the route.
+    overdue_closes: BTreeSet<Ticket>,
     /// Refused, though an earlier leader may have put them in a round.
     retries: Vec<Ticket>,
     retry_at_us: u64,
@@ -93,6 +95,7 @@ impl Calls {
             open_bytes: 0,
             unsent: Vec::new(),
             order_sends: BTreeMap::new(),
+            overdue_closes: BTreeSet::new(),
             retries: Vec::new(),
             retry_at_us: 0,
             retry_gaps: RETRY_GAPS.build(),
@@ -158,6 +161,7 @@ impl Calls {
     pub fn take_overdue_close(&mut self, out: &mut Dispatch) -> Option<Calling> {
         let is_open = |ticket| self.open.contains_key(&ticket).then_some(0);
         let ticket = self.close_deadlines.pop(is_open, out)?;
+        self.overdue_closes.insert(ticket);
         let Open::Request(request) = &self.open[&ticket] else { return None };
         Some(Calling::Request(ticket, request.clone()))
     }
@@ -231,7 +235,8 @@ impl Calls {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
                 (Some(Open::Request(it)), _) => {
-                    if it.is_proposal() && route != Route::Alone {
+                    let is_close = it.is_close() && !mutant("refuse-a-close-in-doubt");
+                    if (it.is_proposal() || is_close) && route != Route::Alone {
                         *self.order_sends.entry(ticket).or_default() += 1;
                     }
                     runs.push(Calling::Request(ticket, it.clone()));
@@ -345,12 +350,18 @@ impl Calls {
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Dispatch) {
         let Some(Open::Request(request)) = self.open.remove(&ticket) else { return };
-        let own_send = u32::from(self.route.is_some_and(|it| it != Route::Alone));
+        let is_overdue = self.overdue_closes.remove(&ticket);
+        let own_send = u32::from(!is_overdue && self.route.is_some_and(|it| it != Route::Alone));
         let was_elsewhere = self.order_sends.remove(&ticket) > Some(own_send);
         match reply {
             // A refusal says that nothing was done, which only the earlier leader could know.
-            Reply::Failed(_) if was_elsewhere && !mutant("refuse-an-order-in-doubt") => {
-                let reply = Reply::Failed(Failure::InDoubt);
+            Reply::Failed(failure) if was_elsewhere && !mutant("refuse-an-order-in-doubt") => {
+                let reply = Reply::Failed(match failure {
+                    Failure::Unvouched { best } | Failure::SnapshotTooOld { best, .. } => {
+                        Failure::CloseInDoubt { best }
+                    }
+                    _ => Failure::InDoubt,
+                });
                 out.pass_on(Effect::Reply { ticket, reply });
             }
             reply if self.recalls.keep_reply(ticket, &request, &reply) => {}

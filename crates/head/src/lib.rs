@@ -52,8 +52,8 @@ mod member;
 
 pub use config::{Config, LinkId, NodeKeys, Now, Tuning};
 pub use headwater_api::{
-    Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus, LeaversRisk, LedgerStatus,
-    Membership, NodeRole, NodeTrouble, Owed, Standing, Status,
+    AmendmentStatus, AmendmentStep, Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus,
+    LeaversRisk, LedgerStatus, Membership, NodeRole, NodeTrouble, Owed, Standing, Status,
 };
 pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};

@@ -281,4 +281,11 @@ pub enum Failure {
          without it, so it vouches for no snapshot since they agreed on that: ask another member"
     )]
     Exposed,
+    /// [`Self::InDoubt`], for a close that this node would not carry out by itself.
+    #[error(
+        "the group's leader has had the order and has not answered, so the head may still close, \
+         even much later. This node did not close alone, as its snapshot, {best}, may not be the \
+         newest. If your books show that it is, run `headwater close --least-snapshot {best}`"
+    )]
+    CloseInDoubt { best: u64 },
 }

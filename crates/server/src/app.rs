@@ -245,7 +245,7 @@ fn failed(failure: Failure, app: &App) -> Problem {
             Problem::new(ErrorCode::ConfirmationNeeded, text)
         }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
-        Failure::Behind | Failure::InDoubt | Failure::Exposed => {
+        Failure::Behind | Failure::InDoubt | Failure::CloseInDoubt { .. } | Failure::Exposed => {
             Problem::new(ErrorCode::NotReady, text)
         }
         Failure::Group(_)

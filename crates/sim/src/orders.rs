@@ -23,7 +23,7 @@ impl Orders {
 impl World {
     pub fn order_close(&mut self, node: usize) -> Verdict {
         let asked_us = self.now_us();
-        if let Some(Reply::Failed(Failure::Unvouched { best })) =
+        if let Some(Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best })) =
             self.reply_to(node, Request::Close)?
         {
             if !self.was_left_to_itself(node, asked_us) {
@@ -48,7 +48,8 @@ impl World {
 
     pub(crate) fn repeat_order_if_refused(&mut self, node: usize, ticket: Ticket, reply: &Reply) {
         if self.orders.plain.remove(&ticket)
-            && let Reply::Failed(Failure::Unvouched { best }) = *reply
+            && let Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best }) =
+                *reply
         {
             self.ask(node, Request::CloseFrom { least_snapshot: best });
         }

@@ -192,6 +192,10 @@ impl Replica {
     }
 
     fn reply(&mut self, origin: Origin, ticket: Ticket, reply: Reply) {
+        // The caller may read that node's status next, to see what its order has done.
+        if let Some(link) = origin.filter(|_| reply == Reply::Accepted && self.stage.is_leading()) {
+            self.out.send(link, Body::Status(Box::new(self.member.status())));
+        }
         match origin {
             Some(link) => self.out.send(link, Body::Reply { ticket, reply }),
             None => self.calls.on_reply(ticket, reply, &mut self.out),

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use headwater_head::{self as head, Condition, Held, LedgerStatus, NodeRole, NodeTrouble, Status};
+use headwater_head::{
+    self as head, AmendmentStatus, AmendmentStep, Condition, Held, LedgerStatus, NodeRole,
+    NodeTrouble, Status,
+};
 use headwater_mutants::mutant;
 
 use super::Replica;
@@ -181,7 +184,10 @@ impl Replica {
             let closes_in_blocks =
                 waited.and(self.blocks_until_leaderless_close()).filter(|_| hold.is_none());
             let ledger = own.ledger.clone().map(|it| LedgerStatus { closes_in_blocks, ..it });
+            let amendment = (own.amendment.clone())
+                .map(|it| AmendmentStatus { obstacle: it.obstacle.and(obstacle.clone()), ..it });
             return Status {
+                amendment,
                 obstacle,
                 waiting_for,
                 owed,
@@ -202,6 +208,7 @@ impl Replica {
                 condition => condition,
             },
             obstacle: said.obstacle.clone(),
+            amendment: with_leaders_obstacle(own.amendment.clone(), said.amendment.clone()),
             waiting_for: said.waiting_for.clone(),
             unreachable: said.unreachable.clone(),
             owed: said.owed.clone(),
@@ -237,5 +244,20 @@ impl Replica {
             _ => "its group has no leader",
         }
         .to_owned()
+    }
+}
+
+/// Only the node that seals knows what holds an approval up, or that it was taken back too late.
+fn with_leaders_obstacle(
+    own: Option<AmendmentStatus>,
+    said: Option<AmendmentStatus>,
+) -> Option<AmendmentStatus> {
+    match own {
+        _ if mutant("show-a-followers-own-obstacle") => own,
+        Some(own) => {
+            let obstacle = said.filter(|it| it.manifest == own.manifest).and_then(|it| it.obstacle);
+            Some(AmendmentStatus { obstacle, ..own })
+        }
+        None => said.filter(|it| it.step == AmendmentStep::Approving && it.obstacle.is_some()),
     }
 }

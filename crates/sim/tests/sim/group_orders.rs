@@ -196,3 +196,35 @@ fn a_groups_approval_outlasts_a_restart_and_a_strangers_coins() {
         world.wait_for("the amendment", |it| it.heads[0].cast.manifest.edition() == 1)
     });
 }
+
+#[test]
+fn a_close_that_a_leader_may_still_carry_out_is_not_called_undone() {
+    fn script(is_at_leader: bool) -> Verdict {
+        let (mut world, leader, [one, other], _) = amending()?;
+        let (asked, frozen) = if is_at_leader { (leader, one) } else { (one, leader) };
+        [frozen, other].into_iter().try_for_each(|node| world.inject(Fault::Pause { node }))?;
+        let reply = world.reply_to(asked, Request::Close)?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::CloseInDoubt { .. }))), "{reply:?}");
+        // No leader gets this one.
+        world.run_us(5_000_000)?;
+        let reply = world.reply_to(asked, Request::Close)?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::Unvouched { .. }))), "{reply:?}");
+        Ok(())
+    }
+    assert_script_catches("refuse-a-close-in-doubt", || script(false));
+    assert_script_catches("refuse-a-close-in-doubt", || script(true));
+}
+
+#[test]
+fn every_node_names_the_same_obstacle_to_an_approval() {
+    assert_script_catches("show-a-followers-own-obstacle", || {
+        let (mut world, leader, [one, other], approve) = amending_with_no_deposit()?;
+        assert_eq!(world.reply_to(one, approve)?, Some(Reply::Accepted));
+        world.run_blocks(3)?;
+        let said = world.status_of(leader)?.amendment.unwrap();
+        for follower in [one, other] {
+            assert_eq!(world.status_of(follower)?.amendment.unwrap().obstacle, said.obstacle);
+        }
+        Ok(())
+    });
+}

@@ -119,6 +119,21 @@ fn outages_that_keep_coming_do_not_keep_a_head_open_whose_peer_has_vanished() ->
 }
 
 #[test]
+fn a_group_closes_if_only_a_node_whose_disk_hangs_reaches_the_ledger() {
+    assert_script_catches("take-any-untroubled-mate-for-an-heir", || {
+        let (mut world, leader, [hung, blind]) = grouped(impatient())?;
+        world.inject(Fault::HungDisk { node: hung })?;
+        world.pay(leader, 2)?;
+        world.run_us(8_000_000)?;
+        [0, 1].into_iter().for_each(|peer| world.vanish(peer));
+        world.pay(leader, 2)?;
+        [leader, blind].into_iter().try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+        assert!(world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_group_closes_if_only_a_node_that_cannot_lead_reaches_the_ledger() {
     assert_script_catches("count-only-the-leaders-lease", || {
         let (mut world, leader, [broken, blind]) = grouped(impatient())?;
@@ -214,12 +229,17 @@ fn a_node_whose_mates_have_gone_on_without_it_closes_only_on_a_named_snapshot() 
             assert!(world.answer_to(mate, &payment)?.is_final());
             [0, 1, mate, third].into_iter().for_each(|node| world.vanish(node));
             let reply = world.reply_to(alone, Request::Close)?;
-            let Some(Reply::Failed(Failure::Unvouched { best })) = reply else {
+            let Some(Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best })) =
+                reply
+            else {
                 panic!("{reply:?}")
             };
             assert!(best < world.saved());
             world.run_us(2_000_000)?;
             assert_eq!(world.status_of(alone)?.close_held_by, Some(CloseHold::Unvouched));
+            // By now it has no leader to pass the order to.
+            let reply = world.reply_to(alone, Request::Close)?;
+            assert_eq!(reply, Some(Reply::Failed(Failure::Unvouched { best })));
         }
         Ok(())
     };
