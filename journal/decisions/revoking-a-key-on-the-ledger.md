@@ -15,6 +15,8 @@ It could change no old block, and programs of 0.8.0 had to go on reading new one
 **It may be free.** A fee needs an entry, and a file that is kept for the day of a theft would die when that entry is spent. A customer with money only in the head could not pay at all.
 So one exact body for each account needs no fee. It takes only unsold room, 8 to a block, which lets spam add about 2.5 MB of state a day. It has no interval, so a spammer cannot have the queue emptied and fill the journal again.
 Spam or a flood can keep a free one waiting, so after two blocks `rekey` bids. [Any key can add that fee](../bugs/a-thief-held-off-its-revocation.md).
+No rule can do without that fee. Keys cost nothing, so an owner with no coin and no helper sends just what each of a spammer's keys does, and any order gives it only its share of the room.
+Ranking by what an account holds would not help: a thief has emptied it, and a spammer's coin can move from one account to the next. Work on hashes would be a fee that the spammer pays more cheaply.
 
 **It counts from the next block.** The first design ended the key at once. But disputes run last in their block. A liar could hold a head's one place for a dispute with a contest that an account key pays, and void it with a revocation in the same block, in every block of the window.
 

@@ -114,8 +114,11 @@ impl Tower {
             program = staging.successor() => return Ok(Some(program)),
             () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
-        // The vault has all that the kit does, so a file that hangs must not hold up a stop.
-        timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await.unwrap_or(Ok(())).map(|()| None)
+        // The vault has all that the kit does, so a file that hangs or fails must not spoil a stop.
+        if let Ok(Err(error)) = timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await {
+            tracing::warn!("the exit kit is left as it was, and may be old: {error:#}");
+        }
+        Ok(None)
     }
 }
 

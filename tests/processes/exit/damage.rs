@@ -623,3 +623,16 @@ async fn a_start_waits_for_its_log_whatever_the_error() -> Result<()> {
     assert_eq!(net.balance(HONEST).await?, PAYMENT);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_watchtower_that_cannot_write_its_kit_still_stops_cleanly() -> Result<()> {
+    let (_stage, tower) = Stage::with_watchtower().await?;
+    tower.process.stop().await?;
+    let kit = tower.folder.path().join("data/exit-kit.json");
+    std::fs::remove_file(&kit)?;
+    std::fs::create_dir(&kit)?;
+    std::fs::remove_file(tower.process.log())?;
+    tower.process.start()?;
+    wait_for_log(&tower.process, "token_file").await;
+    tower.process.stop().await
+}
