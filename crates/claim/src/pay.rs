@@ -89,7 +89,11 @@ pub async fn pay_lists(
     let offers = |view: &HeadView| {
         let offers = guard
             .payout_offers(view, &Knowledge { list, ..Knowledge::of_certificate(None, false) });
-        ensure!(!offers.is_empty(), lacks_money(view.min_fee));
+        let kept = match view.final_certificate() {
+            Some(_) => "",
+            None => ". Until the head has settled, its last two dispute fees are kept for an exit",
+        };
+        ensure!(!offers.is_empty(), "{}{kept}", lacks_money(view.min_fee));
         Ok(offers)
     };
     // A list that no longer waits at the tip may still come back in a rollback.

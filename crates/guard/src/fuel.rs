@@ -185,15 +185,27 @@ impl FuelSplit {
 
         let spare = total(&view.fuel).saturating_sub(dispute_fee(view, terms));
         let this = Self { reserve, working, shortfall, spare, has_reserve };
-        if view.final_certificate().is_some() { this.for_no_dispute(view) } else { this }
+        if view.final_certificate().is_some() {
+            this.for_payouts(view, view.min_fee, 0)
+        } else {
+            this
+        }
     }
 
-    /// A guard may share the key, so the reserve goes to payouts only when nothing else can.
-    pub fn for_no_dispute(mut self, view: &HeadView) -> Self {
-        if cover(self.working.iter().copied(), view.min_fee).is_none() {
+    /// For one that never disputes. But an exit may count on the same key, so until the settlement is
+    /// final, it breaks into neither of the key's last two dispute fees.
+    pub fn for_a_claim(self, view: &HeadView, dispute_fee: u64) -> Self {
+        let kept = if view.final_certificate().is_some() { 0 } else { 2 };
+        let kept = (total(&view.fuel) / dispute_fee).min(kept) * dispute_fee;
+        self.for_payouts(view, view.min_fee.max(view.crowded_out_fee.saturating_add(1)), kept)
+    }
+
+    /// Another guard may share the key, so the reserve goes to payouts only when nothing else can `bid`.
+    fn for_payouts(mut self, view: &HeadView, bid: u64, kept: u64) -> Self {
+        if cover(self.working.iter().copied(), bid).is_none() {
             self.working.append(&mut self.reserve);
         }
-        Self { spare: total(&view.fuel), ..self }
+        Self { spare: total(&view.fuel) - kept, ..self }
     }
 
     /// Until its own reserve is there, it leaves that of the `present` fee alone. That is also

@@ -325,7 +325,8 @@ impl Guard {
             view,
             knows,
         );
-        let context = Context { fuel: context.fuel.for_no_dispute(view), ..context };
+        let fuel = context.fuel.for_a_claim(view, context.fees.dispute_fee);
+        let context = Context { fuel, ..context };
         self.offering.begin_tip(&context.fuel);
         self.waits.begin_tip(&context.fees);
         lists::offer(&context, DutyOrder::new(0, 1), &mut self.offering, &mut self.waits);

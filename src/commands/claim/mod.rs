@@ -1,7 +1,7 @@
 mod asking;
 mod lists;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -76,13 +76,23 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         let lists = lists::read(path, manifest.head_id())
             .with_context(|| format!("--lists {}", path.display()))?;
         let by_hash: HashMap<_, _> = lists.values().map(|it| (it.hash(), it.clone())).collect();
-        let (paid, mut unpaid) =
-            pay_lists(&mut views, &manifest, &|hash| by_hash.get(&hash).cloned(), &payer).await?;
-        // A list waits on the ledger only once that has a header with it.
-        let head = views.client().head(manifest.head_id()).await?;
-        let head = head.context("the main ledger has no such head")?;
-        let is_absent = |it: &u64| !head.has_paid_for_good(*it) && !unpaid.contains(it);
-        let absent = Vec::from_iter(lists.into_keys().filter(is_absent));
+        let mut paid = BTreeSet::new();
+        let (mut unpaid, absent) = loop {
+            let (now_paid, unpaid) =
+                pay_lists(&mut views, &manifest, &|hash| by_hash.get(&hash).cloned(), &payer)
+                    .await?;
+            paid.extend(now_paid);
+            let head = views.client().head(manifest.head_id()).await?;
+            let head = head.context("the main ledger has no such head")?;
+            let is_open = |it: &u64| !head.has_paid_for_good(*it) && !unpaid.contains(it);
+            let open = Vec::from_iter(lists.keys().copied().filter(is_open));
+            // The ledger knows a list only by a header. If it has that, the list is paid but not yet
+            // for good, or has only just come.
+            if open.iter().all(|it| *it >= head.certificate.header.withdrawals.count) {
+                break (unpaid, open);
+            }
+            views.next().await;
+        };
         unpaid.extend(&absent);
         let text = format!(
             "paid {} lists of withdrawals for good. {} are unpaid",

@@ -303,3 +303,21 @@ async fn in_an_open_head_a_claim_fails_until_the_ledger_has_its_list_and_then_ne
     admin.set_block_ms(50).await.unwrap();
     assert_eq!(run(&folder, &claim)["lists"], json!([0]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_claim_waits_for_a_list_that_a_node_has_only_just_paid() {
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(5));
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
+    admin.set_block_ms(500).await.unwrap();
+    let reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    on_ledger(&firm, |it| it.withdrawal_is_final(0, None).is_some()).await;
+    let ledger = firm.net.plan().ledger_url();
+    run(
+        &folder,
+        &format!(
+            "claim --key funds.key --ledger {ledger} --manifest manifest.json --lists reports.json"
+        ),
+    );
+    assert!(on_ledger(&firm, |_| true).await.has_paid_for_good(0));
+}

@@ -414,3 +414,37 @@ fn what_a_merge_took_from_just_enough_fuel_is_asked_for() {
     world.grant(&world.heads[0].members[1].fuel.clone(), &[1]);
     world.run_until(WINDOW + 3, World::are_all_settled);
 }
+
+#[test]
+fn a_claim_outbids_a_crowd_with_any_entry_but_leaves_an_exit_its_fees() {
+    use headwater_format::{Entry, List, Operation};
+    use headwater_guard::Knowledge;
+
+    let fee = testkit::terms().dispute_fee;
+    for (fuel, pays) in
+        [(vec![3, 5 * fee], true), (vec![50], true), (vec![fee], false), (vec![2 * fee], false)]
+    {
+        let mut world = alone_with(&fuel);
+        let head = &mut world.heads[0];
+        let list = List(vec![Entry::new(7, head.funds(0)); 2]);
+        head.script.withdraw(0, list.reference(|_| false).entry());
+        let sync =
+            Operation::Sync { certificate: head.certify(), approved: vec![], absorb: vec![] };
+        world.post(&testkit::key("stranger", 0), 1, sync);
+        world.ledger.mine();
+        world.ledger.set_flood(headwater_ledger::Flood { fee: 5, blocks: 100 });
+        for _ in 0..10 {
+            let view = world.heads[0].view(&world.ledger, 1);
+            let knows = Knowledge {
+                list: &|_| Some(list.clone()),
+                ..Knowledge::of_certificate(None, false)
+            };
+            for offer in world.heads[0].members[1].guard.payout_offers(&view, &knows) {
+                world.ledger.offer(offer).unwrap();
+            }
+            world.ledger.mine();
+        }
+        let on_ledger = world.ledger.head(world.heads[0].script.id).unwrap();
+        assert_eq!(on_ledger.lists.is_empty(), pays, "{fuel:?}");
+    }
+}
