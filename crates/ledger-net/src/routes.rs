@@ -42,6 +42,8 @@ struct App {
     /// For reads that scan the chain.
     audit_threads: Threads,
     admin_threads: Threads,
+    /// A joiner pledges within a handshake, so no reader may hold that up.
+    pledge_threads: Threads,
 }
 
 type Shared = State<Arc<App>>;
@@ -78,8 +80,15 @@ pub(crate) fn router(
     to_miner: mpsc::Sender<Signal>,
 ) -> Router {
     let (audit_threads, admin_threads) = (Threads::new(2), Threads::new(1));
-    let app =
-        Arc::new(App { service, admin_token, to_miner, admission, audit_threads, admin_threads });
+    let app = Arc::new(App {
+        service,
+        admin_token,
+        to_miner,
+        admission,
+        audit_threads,
+        admin_threads,
+        pledge_threads: Threads::new(1),
+    });
     let admin = Router::new()
         .route("/assets", post(issue))
         .route("/faucet", post(faucet))
@@ -210,7 +219,7 @@ async fn heads_served_by(State(app): Shared, Path(key): Path<PublicKey>) -> Repl
 }
 
 async fn pledge(State(app): Shared, body: Bytes) -> Reply {
-    offload(&app, &app.audit_threads, move |app| {
+    offload(&app, &app.pledge_threads, move |app| {
         let pledge: Pledge = parse(&body)?;
         if !pledge.is_signed_for(app.service.read(Ledger::id)?) {
             return Err(bad_request("both keys must sign a pledge, for this ledger"));
