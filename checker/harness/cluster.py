@@ -280,6 +280,9 @@ class Cluster:
         file.write_text(line + file.read_text().removeprefix(line))
 
     def ledger_url(self, node: Node) -> str:
+        if node is self.twin:
+            # It borrows the link of the node that it copies, so its clients have none.
+            return self.ledger.url
         return f"http://127.0.0.1:{self.ledger_links[node.index].port}"
 
     def node_settings(self) -> list[str]:
