@@ -181,3 +181,17 @@ caught_by_seeds! {
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }
+
+#[test]
+#[should_panic(expected = "known issue: an id is stopped for no reason")]
+fn an_id_is_stopped_only_for_history_that_can_hold_it() {
+    let verdict = simulate_wallets(62_464_700).verdict;
+    assert!(verdict.is_ok(), "known issue: an id is stopped for no reason: {verdict:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an ended id is pending again")]
+fn an_ended_id_is_never_pending_again() {
+    let verdict = simulate_wallets(62_494_994).verdict;
+    assert!(verdict.is_ok(), "known issue: an ended id is pending again: {verdict:?}");
+}
