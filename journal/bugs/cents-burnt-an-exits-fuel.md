@@ -22,3 +22,5 @@ So a source that rises before each of these needs three contests, if its gains a
 **Cost.** In a head with assets, a source's first small gain waits until mid-window, and its second until 4 blocks are left.
 
 **Tests.** `cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid`, on processes, and `worthless_gains_in_another_asset_cost_two_contests_at_most`.
+
+**Still open.** Whole units of a cheap asset are not small, so they cost four contests. `whole_units_of_a_cheap_asset_cost_two_contests_at_most` shows that on the rule for turns, and is expected to fail.

@@ -35,7 +35,7 @@ fn ledger(net: &Net) -> String {
 }
 
 /// Returns the command that approves it.
-fn propose(net: &Net, file: &str, changes: &str) -> String {
+pub fn propose(net: &Net, file: &str, changes: &str) -> String {
     let command = format!("amend propose {file} {} {} {changes}", net.naming(), ledger(net));
     format!(
         "amend approve {file} --fingerprint {}",

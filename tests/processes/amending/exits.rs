@@ -279,3 +279,21 @@ async fn a_followed_archive_ends_when_its_firm_has_left() {
     assert!(error.to_string().contains("has left the head"), "{error:#}");
     assert!(archiver.finish().unwrap().last >= Some(paid));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a dated statement at a leaver says to try again for ever")]
+async fn a_dated_statement_at_a_leaver_is_made_or_refused_for_good() {
+    let net = Net::funded(spec(2)).await;
+    net.send(1, 0, 5).await;
+    let (account, end) = (net.address(member(1)), headwater_wallet::Time::now());
+    let statement = format!("statement {account} --to {end} {}", ledger(&net));
+    let is_made = || async { at(&net, 1, &statement).map_err(anyhow::Error::msg) };
+    wait_for(None, is_made).await.unwrap();
+    let _joiner = replace_member_1(&net).await;
+    net.wait_for_status(member(0), |it| it.edition == 1 && it.amendment.is_none()).await;
+    let says_to_retry = |_| at(&net, 1, &statement).is_err_and(|it| it.contains("yet: try again"));
+    assert!(
+        !(0..2).all(says_to_retry),
+        "known issue: a dated statement at a leaver says to try again for ever"
+    );
+}

@@ -25,6 +25,7 @@ mod lapses;
 mod late_readers;
 mod late_token_changes;
 mod later_heads;
+mod leaving_members;
 pub mod liar;
 mod lies;
 mod limits;
