@@ -14,7 +14,7 @@ The first fix also counted announced manifests. A model tester saw that a strang
 **Second fix.** Two amendments that were both approved before either was in force could still share a key. Until its turn, a manifest with a firm's key looks the same whether the firm or a stranger put it there.
 So the keys themselves now say so: at an approval they sign a *pledge* to one head, and the ledger keeps only the first. A joiner pledges when a member calls it before approving. No rule of the contract reads pledges, so none can hold up an exit.
 
-Pledges at first shared threads with readers of blocks, who kept out a joiner's, as a model tester showed. They have their own now.
+Pledges at first shared threads with readers of blocks, who kept out a joiner's, as a model tester showed. They have their own now (`a_pledge_is_answered_while_readers_have_all_their_threads`).
 
 **Options not taken.** A transaction would make each approval wait 11 blocks, and would spend from a new key's reserve. A file beside the key misses copies. Freeing the keys at a take-back is unsafe, as a sealed round can still bring agreement.
 A new head's keys are not pledged: a draft that never opens would hold its cards for ever. [Two that open at once](two-heads-on-one-fuel-key.md) raise the alarm.

@@ -343,3 +343,35 @@ async fn roll_back(State(app): Shared, body: Bytes) -> Reply {
     })
     .await
 }
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+    use std::time::Duration;
+
+    use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+
+    use super::*;
+    use crate::ServerOptions;
+
+    #[tokio::test]
+    async fn a_pledge_is_answered_while_readers_have_all_their_threads() {
+        let folder = tempfile::tempdir().unwrap();
+        let options = ServerOptions { id: Some(LEDGER_ID), ..ServerOptions::new(folder.path()) };
+        let service = Arc::new(Service::open(&options).unwrap());
+        let app = Arc::new(App {
+            admission: Arc::new(Admission::new(service.clone(), NonZeroU32::MAX, 1)),
+            service,
+            admin_token: Token::generate(),
+            to_miner: mpsc::channel().0,
+            audit_threads: Threads::new(0),
+            admin_threads: Threads::new(0),
+            pledge_threads: Threads::new(1),
+        });
+        let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+        let keys = [&head.members[0].head, &head.members[0].fuel];
+        let body = serde_json::to_vec(&Pledge::new(&head.manifest.amended(), keys)).unwrap();
+        let answer = tokio::time::timeout(Duration::from_secs(60), pledge(State(app), body.into()));
+        assert!(answer.await.is_ok_and(|it| it.is_ok()));
+    }
+}
