@@ -204,8 +204,12 @@ async fn a_journal_that_lacks_an_unfinished_moves_debts_does_not_drop_them() {
 
 /// With the second owner's account, which has 5000.
 async fn firm_of_two_owners(heads: usize) -> (Firm, Address) {
+    firm_with_a_till(heads, 1).await
+}
+
+async fn firm_with_a_till(heads: usize, owning_member: usize) -> (Firm, Address) {
     let mut firm = firm_with_heads(heads).await;
-    let owner = firm.net.address(member(1)).owner;
+    let owner = firm.net.address(member(owning_member)).owner;
     let till = Address::new(owner, Some(new_key(&firm, "till.key").public()));
     firm.net.pay(member(1), Output::new(5000, till)).await.unwrap();
     firm.config["accounts"]["till"] = json!({ "key": "../till.key", "owner": owner });
@@ -314,4 +318,60 @@ async fn an_archive_alone_does_not_drop_an_unfinished_moves_debts() {
     let wallet = serve_journal_of(&firm, &home, 2).await;
     let answer = wallet.until(Method::POST, "/v1/payments", &order, is_answer).await;
     assert_eq!(answer["error"]["code"], "pruned", "{answer}");
+}
+
+/// Tells only the main ledger. Returns the next head's configuration, with a new key.
+fn revoke_tills_key(firm: &Firm, till: Address, owner_key: &str) -> Value {
+    firm.run_in(0, &format!("rekey {till} --only ledger --key {owner_key}")).unwrap();
+    new_key(firm, "new.key");
+    let mut config = firm.config_in(1);
+    config["accounts"]["till"] = json!({ "key": "../new.key", "address": till });
+    config
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an account with no key lets an old id be paid again")]
+async fn an_account_with_no_key_lets_no_command_pay_anothers_old_id_again() {
+    let (firm, till) = firm_with_a_till(2, 0).await;
+    let payee = Address::owner_only(SecretKey::generate().public());
+    let order = json!({
+        "id": "invoice", "account": "desk", "to": payee, "amount": "100", "created_at": Time::now(),
+    });
+    assert_eq!(ended(&firm, "/v1/payments", order).await["status"], "saved");
+    wind_up(&firm, &firm, 0).await;
+    let config = revoke_tills_key(&firm, till, &firm.owner_key());
+    let wallet = firm.serve("next", &config, |it| _ = run(it, &firm.move_from(0, "first"))).await;
+    wallet.status_when(|it| it["role"] == "replaced" || it["role"] == "paying").await;
+    let key = firm.folder.path().join("desk.key");
+    let pay =
+        format!("pay {payee} 100 --id invoice --from {} --key {}", firm.account, key.display());
+    let outcome = firm.run_in(1, &pay);
+    let paid = firm.net.client(NEXT).unwrap().balance(&payee).await.unwrap().amount;
+    assert_eq!(paid, 0, "known issue: an account with no key lets an old id be paid again");
+    assert!(outcome.unwrap_err().contains("history is gone"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a second run leaves a revoked key's feed open")]
+async fn a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_move() {
+    let (firm, till) = firm_of_two_owners(2).await;
+    wind_up(&firm, &firm, 0).await;
+    let (early, command) =
+        (firm.home_with("early", &firm.config_in(1)), firm.move_from(0, "first"));
+    assert_fails(&early, &format!("{command} --timeout 0"), "run the same command again");
+    firm.net.pay(NEXT, Output::new(1000, till)).await.unwrap();
+    let key = firm.folder.path().join("till.key");
+    let thief = format!("--from {till} --key {} --own-member", key.display());
+    firm.run_in(1, &format!("pay {} 1000 {thief}", firm.payee)).unwrap();
+    let config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
+    let again = |home: &Path| {
+        std::fs::rename(early.join("journal"), home.join("journal")).unwrap();
+        run(home, &command);
+    };
+    let wallet = firm.serve("next", &config, again).await;
+    let feed = format!("/v1/incoming?account=till&from={}", start_of_head(&wallet).await);
+    let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");
+    let is_answer = |it: &Value| is_held(it) || it["payments"][0]["kind"] == "received";
+    let page = wallet.until(Method::GET, &feed, &Value::Null, is_answer).await;
+    assert!(is_held(&page), "known issue: a second run leaves a revoked key's feed open: {page}");
 }

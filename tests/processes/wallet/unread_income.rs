@@ -346,3 +346,46 @@ async fn only_a_receiver_that_may_lack_the_last_heads_income_is_told_of_a_gap() 
     assert!(known.until(&moved).await.iter().all(|it| it["type"] != "history.gone"));
     assert_eq!(unknown.until(&moved).await[0]["type"], "history.gone");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an older journal vouches for a later head")]
+async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
+    let firm = firm_with_heads(3).await;
+    firm.close(0).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "&sub=all&all_assets=true").await;
+    firm.process.stop().await.unwrap();
+    run(&firm.home_with("lost", &firm.config_in(1)), &firm.move_from(0, "first"));
+    firm.net.pay(NEXT, Output::new(777, firm.account)).await.unwrap();
+    firm.close(1).await;
+    let archive = firm.folder.path().join("archive");
+    firm.run_in(1, &format!("archive save {}", archive.display())).unwrap();
+    let (home, init) =
+        (firm.home_with("third", &firm.config_in(2)), "wallet init --after ../archive");
+    assert_fails(&home, init, "--credited desk");
+    let refusal = try_run(&home, &format!("{init} --after ../first/journal"))
+        .expect_err("known issue: an older journal vouches for a later head");
+    assert!(refusal.contains("--credited desk"), "{refusal}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new sub-account's feed begins with a gap")]
+async fn a_sub_account_that_is_opened_after_a_move_has_no_gap() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    for query in ["", "&sub=7"] {
+        read_to_the_end(&firm, query).await;
+    }
+    firm.process.stop().await.unwrap();
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    assert!(first_page(&next, "?sub=7").await["payments"].is_array());
+    next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
+    let page = first_page(&next, "?sub=8").await;
+    assert_ne!(
+        page["error"]["code"], "pruned",
+        "known issue: a new sub-account's feed begins with a gap"
+    );
+    assert!(page["payments"].is_array(), "{page}");
+}
