@@ -248,11 +248,17 @@ async fn a_firm_that_left_as_another_joined_archives_its_last_payment() {
 async fn a_firm_that_left_as_another_joined_gives_receipts() {
     let net = Net::funded(spec(2)).await;
     let transfer = net.prepare(member(1), Output::new(5, net.address(member(0)))).await.unwrap();
-    net.save(member(1), &transfer).await.unwrap();
+    let snapshot = net.save(member(1), &transfer).await.unwrap();
     let _joiner = replace_member_1(&net).await;
     let leaver = net.client(member(1)).unwrap();
     let newest = headwater_files::read_manifest(&net.root().join("next.json")).unwrap();
-    leaver.receipt(transfer.id()).await.unwrap().verify(&newest, None).unwrap();
+    let check = async || {
+        let receipt = leaver.receipt(transfer.id()).await.unwrap();
+        for manifest in [newest.first(), &newest] {
+            assert_eq!(receipt.verify(manifest, None), Ok(snapshot));
+        }
+    };
+    check().await;
 
     // Also once the ledger shows a certificate from after rounds that it never saw.
     let stayer = net.client(member(0)).unwrap();
@@ -261,9 +267,7 @@ async fn a_firm_that_left_as_another_joined_gives_receipts() {
     }
     stayer.close(newest.head_id()).await.unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    let receipt = leaver.receipt(transfer.id()).await.unwrap();
-    receipt.verify(&net.plan().manifests[0], None).unwrap();
-    receipt.verify(&newest, None).unwrap();
+    check().await;
 }
 
 #[tokio::test]
