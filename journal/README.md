@@ -108,6 +108,11 @@ A member that is three machines.
 - [Followers were not ready during any amendment](bugs/followers-were-not-ready-in-an-amendment.md)
 - [A group's history was split over folders of which none could pay](bugs/a-groups-store-was-split.md)
 - [An old head key stayed in its group](bugs/an-old-head-key-stayed-in-its-group.md)
+- [Followers of a group that had left said that it had no leader](bugs/a-group-that-had-left-asked-for-a-leader.md)
+- [A group refused a close with "nothing was done", and then closed](bugs/a-refused-close-closed-the-head.md)
+- [A restored node took the old head key from mates, and so did any node a dropped next key](bugs/a-restored-node-took-the-old-key.md)
+- [Followers named a false obstacle to an approval](bugs/followers-named-a-false-obstacle.md)
+- [A group never closed if only a node with a hung disk reached the ledger](bugs/no-close-through-a-hung-mate.md)
 
 ### Storage and history
 
@@ -288,6 +293,15 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [One read error ended a watchtower at its start](bugs/a-read-error-ended-a-starting-watchtower.md)
 - [An exit waited for ever once a turn had replaced its key](bugs/a-turn-overtook-an-exit.md)
 - [A lying source burnt an exit's fuel with cents](bugs/cents-burnt-an-exits-fuel.md)
+- [`claim --url` believed a member that denied a page](bugs/a-claim-believed-no-page.md)
+- [`claim` paid no list unless its key had a member's reserve](bugs/a-claim-kept-a-dispute-reserve.md)
+- [`claim --lists` succeeded with a saved list unpaid](bugs/a-claim-overlooked-a-list-that-the-ledger-lacked.md)
+- [After a move, a new sub-account's feed begins with a false gap](bugs/a-new-sub-accounts-feed-begins-with-a-gap.md)
+- [A move's second run leaves the feed of a revoked key open](bugs/a-second-run-leaves-a-revoked-keys-feed-open.md)
+- [A watchtower on a full disk exited 1 on SIGTERM](bugs/a-watchtowers-stop-failed-on-a-full-disk.md)
+- [A node that lacked its new keys took an order to close](bugs/an-order-with-no-key-to-send-it.md)
+- [A guard kept its last fee for `Settle`, though a contest would have gained more](bugs/the-last-fee-settled-a-loss.md)
+- [Marks that did not decode ended a start with a panic](bugs/undecodable-marks-ended-a-start.md)
 
 ### Disks that fail or hang
 
@@ -440,6 +454,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A restore in place hid a reader from the move](bugs/a-restore-in-place-hid-a-reader.md)
 - [A leaver that was put back from a backup vouched for a later payment](bugs/a-restored-leaver-vouches.md)
 - [Expired parts that a settlement needs never reached the store](bugs/needed-parts-never-reached-the-store.md)
+- [A settlement spoiled a store's folder that was out of use](bugs/a-settlement-spoiled-a-folder-out-of-use.md)
+- [A store whose history started late had no checkpoint](bugs/a-store-that-started-late-had-no-checkpoint.md)
 
 ### Amendments and trades
 
@@ -654,6 +670,28 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [The checker hung after a failure](bugs/the-checker-hung-after-a-failure.md)
 - [Tries may have fed a gateway's overload](bugs/tries-fed-a-gateways-overload.md)
 - [What longer sweeps of the wallets found](bugs/what-longer-sweeps-of-wallets-found.md)
+- [A begun batch lost its claim on money](bugs/a-begun-batch-lost-its-rank.md)
+- [`rekey --book` believed any record](bugs/a-change-of-book-believed-any-record.md)
+- [A command believed a book that it did not list](bugs/a-command-believed-a-book-that-it-did-not-list.md)
+- [A conflict confirmed a thief's copy](bugs/a-conflict-confirmed-a-thiefs-copy.md)
+- [A cursor skipped the ids that the other wallet had failed](bugs/a-cursor-skipped-the-other-wallets-failures.md)
+- [A move trusted a key that was replaced after the old head had stopped](bugs/a-key-that-was-replaced-after-the-end.md)
+- [Replacing a pair's own token cancelled a customer's orders](bugs/a-new-partner-token-cancelled-customers-orders.md)
+- [A refusal overtook a `whole` batch's first try](bugs/a-refusal-overtook-a-whole-batchs-first-try.md)
+- [An id that a settlement has failed is pending at a command](bugs/a-settled-id-is-pending-at-a-command.md)
+- [A standby trusted a token that its partner had dropped](bugs/a-standby-trusts-its-partners-old-token.md)
+- [A thief's memo won by being adopted first](bugs/a-thiefs-memo-won-by-being-adopted-first.md)
+- [A thief's payment in a joined book stops an id](bugs/a-thiefs-payment-in-a-joined-book-stops-an-id.md)
+- [A wallet stayed at a member that refused with `amending`](bugs/a-wallet-stayed-at-an-amending-member.md)
+- [An account with no key holds up the adoption of all old ids](bugs/an-account-with-no-key-holds-up-the-adoption.md)
+- [An early link outlasted a joined book's gap](bugs/an-early-link-outlasted-a-joined-books-gap.md)
+- [An expired order waited for its batch](bugs/an-expired-order-waited-for-its-batch.md)
+- [A wallet said that an honest member had sent something false](bugs/an-honest-member-was-called-false.md)
+- [An old record hid a book from a standby](bugs/an-old-record-hid-a-book-from-a-standby.md)
+- [An older journal vouches for the readers of a later head](bugs/an-older-journal-vouches-for-a-later-head.md)
+- [An upgraded journal kept an heir to itself](bugs/an-upgraded-journal-kept-an-heir-to-itself.md)
+- [Disowning made an ended id payable](bugs/disowning-made-an-ended-id-payable.md)
+- [Three kinds of order get no final status](bugs/orders-that-cannot-end.md)
 
 ### Deposits and withdrawals
 
@@ -690,6 +728,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A stranger swapped a deposit's id in a rollback](bugs/a-stranger-swapped-a-deposits-id.md)
 - [A limited token's withdrawal waited for another's list](bugs/a-withdrawal-waited-for-anothers-list.md)
 - [`claim --data` dropped a sound checkpoint](bugs/claim-dropped-a-sound-checkpoint.md)
+- [A stranger gave a deposit an id in a rollback](bugs/a-stranger-gave-a-deposit-an-id.md)
+- [One customer's withdrawals held up everyone's](bugs/one-customers-withdrawals-held-up-all.md)
 
 ### Commands, clients and statements
 
@@ -748,6 +788,15 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A sub-account's balance lacked what the settlement gave back](bugs/a-balance-lacked-returned-offers.md)
 - [Another member's data folder could forge a move's balances](bugs/a-data-folder-forged-a-moves-balances.md)
 - [Commands that had a ledger believed replaced head keys](bugs/commands-believed-replaced-head-keys.md)
+- [A dated statement at a leaver says to try again for ever](bugs/a-leavers-dated-statement-says-try-again.md)
+- [`archive save --follow` never ended at a firm that had left](bugs/a-leavers-followed-archive-never-ended.md)
+- [A ledger outage ended `archive save --follow`](bugs/a-ledger-outage-ended-a-following-archive.md)
+- [A firm that left as another joined gave no archive or receipts](bugs/a-replaced-firm-has-no-archive-or-receipts.md)
+- [An archive alone hid an unfinished move](bugs/an-archive-hid-an-unfinished-move.md)
+- [Any true certificate passed as an archive's settlement](bugs/an-archives-false-settlement.md)
+- [An archive's unproven manifest set the decimals](bugs/an-archives-unproven-manifest-set-decimals.md)
+- [Former keys could cut a dated statement short](bugs/former-keys-cut-a-dated-statement-short.md)
+- [The libraries dropped a report's `other_payments`](bugs/the-libraries-dropped-other-payments.md)
 
 ### Status, limits and connections
 
@@ -798,6 +847,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A restarted node was once gone](bugs/a-restarted-node-was-once-gone.md)
 - [Three of the ledger's reads walked its state](bugs/ledger-reads-walked-the-state.md)
 - [The ledger never read its old records](bugs/the-ledger-never-read-its-old-records.md)
+- [Listing returned offers called the ledger with no turn](bugs/returned-offers-flooded-the-ledger.md)
 
 ### Tests and docs that were wrong
 
@@ -812,3 +862,5 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Two browser tests failed now and then](bugs/two-browser-tests-that-failed-now-and-then.md)
 - [A group's test needed a quick restart](bugs/a-group-test-needed-a-quick-restart.md)
 - [Bugs where the fixes for 0.9.0 met](bugs/where-the-fixes-met.md)
+- [The checker had no ledger for its twin's clients](bugs/the-checker-had-no-ledger-for-its-twin.md)
+- [Two checks excused too much](bugs/two-checks-excused-too-much.md)

@@ -8,7 +8,7 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ### Fixes that no tester has tried
 
-The second fixes of moves, of archives and replaced keys, of `exit` with a replaced key, and of claims from several folders. Thieves' early links, and a pair's hand-overs and tokens, were only read.
+Contests' turns and last fees, the second fixes of `claim`, closes in doubt, a close through a hung mate, and a late store's checkpoint. Thieves' endings were only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
 `wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come a thief's links, as rival endings have no total order.
@@ -19,31 +19,23 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Check | What it can hide |
 |---|---|
-| The wallets' simulator allows `saved` for a thief's copy if a gap hid the first ending, and `stopped` at a wallet that lacks a sweep. `may_take_books_for_strangers` and `is_misled_from_the_start` were each added after a seed had failed, and a second reader found both too wide. It runs no signatures, manifests or caches. | Wrong endings. |
-| A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. Two of the last 110,000 failed. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
-| The simulator changes no group's members. It lets a leaderless node refuse a plain close after any fault in its group. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
-| The checker's `is_for_next_head` was added after a run had failed, and also excuses orders from up to 21 s before the settlement. | Orders that stay `pending` near a settlement. |
+| The wallets' simulator allows `saved` for a thief's copy behind a gap or in a stranger's book, an `Undated` refusal beside such a copy, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
+| A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. Two of the last 500,000 failed. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
+| The simulator changes no group's members. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
 | The timed test of old connections takes the best of up to eight trials. Those in which every trial counts use virtual time, or blocks that the test makes. | A guard that is only sometimes slow. |
-| A test in `unfinished_moves.rs` now changes the key before its wallet starts. | A move that races a starting wallet. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
 | `stored_files.rs` has no volumes, groups or staged programs. | Errors that become defaults. |
 | `pay_through` allows `unknown` after 2.5 s in every test that uses it. | A group that stays leaderless for long. |
-| Work is not counted for a node's stream, or its routes that ask the ledger. | A caller that holds up others. |
 | No test covers freeing a full disk, or 0.8.0's programs on a ledger with revocations. | Those being undone. |
 
 ### Leads
 
 | Part | Lead |
 |---|---|
-| Groups | A node that is wiped or restored during a change of keys takes the old key from mates until it learns of the turn. A next key that is taken out of the settings admits mates until a restart. An approval checks a joiner's address only at the node that was called. Followers of a group that has left say that it has no leader. |
 | Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
-| Closes | A node that lacks its new keys takes an order that it cannot send. A guard keeps its last fee for `Settle`, even if a contest would gain more. |
 | Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
-| Wallets | After a settlement, one cursor may skip the other wallet's failed ids. One customer's withdrawals queue ahead of the firm's. Which batches are begun is not stored. A wallet once logged that an honest member had sent something false. W3 does not hold for orders from after a settlement, or in an outage of the ledger with no `own` member. |
-| Moves | Two copies with different webhook receivers count as one webhook. A head that `init --after` went into is noted only in the journals that it was given. A lost journal of an unfinished move can go unnoticed. |
-| Commands | `claim --url` believes "no page" for an asset. `statement --verify` shows that snapshots were signed, and not that they were saved. |
-| History | With a full disk, a double spend got `head_settled` in place of `input_spent`. A member with no `keep_days` whose history starts late seems never to store a checkpoint. |
-| Readers | Marks in a node's own log that do not decode end its start with a panic. Such a group trailer forgets the term. |
+| Moves | A head that `init --after` went into is noted only in the journals that it was given. |
+| Commands | `claim` tries no other folder's copy of a damaged checkpoint. After an agreed end, an archive's time of settlement is believed with no ledger. `statement --verify` shows that snapshots were signed, and not that they were saved. |
 | The ledger | A mass close of 100 heads went as in 0.8.0, but before probes were repeated. A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places

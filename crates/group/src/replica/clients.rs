@@ -192,9 +192,12 @@ impl Replica {
     }
 
     fn reply(&mut self, origin: Origin, ticket: Ticket, reply: Reply) {
-        // The caller may read that node's status next, to see what its order has done.
-        if let Some(link) = origin.filter(|_| reply == Reply::Accepted && self.stage.is_leading()) {
-            self.out.send(link, Body::Status(Box::new(self.member.status())));
+        // The caller may read that node's status next, to see what holds its approval up.
+        if let Some(link) = origin.filter(|_| reply == Reply::Accepted && self.stage.is_leading())
+            && let status = self.member.status()
+            && status.amendment.is_some()
+        {
+            self.out.send(link, Body::Status(Box::new(status)));
         }
         match origin {
             Some(link) => self.out.send(link, Body::Reply { ticket, reply }),

@@ -74,6 +74,19 @@ fn slow_followers_do_not_keep_deposing_a_quick_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: equally slow nodes pass the lead back and forth")]
+fn one_of_two_equally_slow_nodes_keeps_the_lead() {
+    let (mut world, leader, followers) = grouped(setup()).unwrap();
+    followers.into_iter().for_each(|node| set_syncs(&mut world, node, 600_000));
+    world.inject(Fault::LedgerCut { node: leader }).unwrap();
+    let terms = [40, 240].map(|seconds| {
+        keep_busy(&mut world, followers[0], seconds).unwrap();
+        world.status_of(leader).unwrap().group.expect("it is one").term
+    });
+    assert!(terms[0] == terms[1], "known issue: equally slow nodes pass the lead back and forth");
+}
+
+#[test]
 fn three_nodes_elect_a_leader_however_slow_their_disks() {
     assert_script_catches("elect-within-seconds", || {
         let (mut world, leader, _) = grouped(setup())?;
