@@ -1,7 +1,5 @@
 # A move's second run leaves the feed of a revoked key open
 
-**Open.** A firm can credit money that it does not have. No fix has been tried.
-
 **Found by** a model tester, on real processes.
 
 **How it showed.** A wallet had two owners. The first one's move made the journal, and was then refused for lack of coin for fees. A thief with the other account's key paid 1000 in and out five times in the new head, and its owner revoked that key on the ledger.
@@ -10,8 +8,12 @@ The first move was run again, and the wallet started. That account's feed showed
 **Cause.** `follow` in `crates/wallet/src/moving.rs` returns early for a journal that exists, so the keys in `EarlierHeads::due` stay those of the first run, and `FeedStart::get` sees no replaced key.
 The loop over other owners' accounts in `src/commands/moving/mod.rs` goes by the present `last_key`. It skips the search for early spends, and counts on the feed to wait.
 
-**Fix to try.** `last_key` can change between runs, so each run should rewrite the keys in `due`, and drop each changed account from `checked`. A running wallet caches its `FeedStart`, so it must notice that too.
+**Fix.** Each later run writes what it knows into the journal (`note_later_run`): a changed key, which holds the feed until it is checked again, an account that was added, and `--credited`, which had never reached the `Backlog`.
+That also covers a second key that is stolen after a run has set it. Two more ways to the same loss are closed:
 
-**A lead, from reading.** `--credited` on a later run never reaches the journal's `Backlog`, by the same early return.
+- A check that found an early spend refused the move, but left open a feed that was open. It now holds the feed, and a running wallet notices, as it looks at the file's inode and time for each page.
+- With no second run at all, the feed was open though the wallet's file had a new key. That now holds it too, until its owner's move.
 
-**Test.** `a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_move`, expected to fail. Its first run stops by `--timeout 0`.
+**Cost.** One `stat` for each page of a feed. A second owner who changes a key before its move has that feed wait from the wallet's next start until the move. A running wallet takes up a later `--credited` at its next start.
+
+**Tests.** `a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_move`, and `tests/processes/wallet/repeated_moves.rs`.

@@ -1,7 +1,5 @@
 # An account with no key holds up the adoption of all old ids
 
-**Open.** It can pay an id twice. No fix has been tried.
-
 **Found by** a model tester, on real processes.
 
 **How it showed.** A wallet had two accounts, and the second one's key was revoked after the head's end. The move gave it no key, and warned that the wallet must start before any command pays an id.
@@ -10,9 +8,18 @@ The tester also saw `rekey --book` pass with no `--leave-ids` in that state.
 
 **Cause.** `crates/book/src/engine/preparing.rs` bars the whole wallet while any account cannot be bound to its book. `src/commands/moving/mod.rs` makes such an account by itself, as `first_rekey` takes the key away and names no book.
 
-**Fix to try.** The move has the owner's key, so `first_rekey` can bind the account in the same change, and the move can then adopt the ids.
-That leaves a book whose own account has no key, and another owner's account. For those, a command should refuse an id from a moved account whose book has adopted nothing.
+**Fix.** The adoption no longer waits for every key (`init/adoption.rs`). The owner's key signs for its own accounts that lack theirs, and any other account that cannot be bound is left out.
+The move then funds an account only once the head shows it bound to a book that has adopted the old head (`moving/binding.rs`). If a wallet has run on the journal, the move looks for that in the book's links, and binds its accounts by a `Rekey`.
+Otherwise it stops before its deposit, where it used to warn.
 
-**Until then,** pay no id by command until every account has its key and the wallet's role is `paying`.
+| Option | Verdict |
+|---|---|
+| `first_rekey` names the book | It leaves a book whose own account has no key, and another owner's account. A bound account whose book has adopted nothing is no safer. |
+| A command refuses an account that has moved | It cannot find a signpost without the old head's id. |
+| The engine adopts while it is barred | One bar hides the others, and the book's own key can still be missing. |
 
-**Test.** `an_account_with_no_key_lets_no_command_pay_anothers_old_id_again`, expected to fail.
+**What it cannot do.** Nobody can bind an account without its key or its owner's. No move has funded such an account, and it is as it was before any move. `wallet init` has no owner's key, so it warns of one.
+
+**Cost.** A move stops if its wallet would be barred, as by a thief's book at another owner's account. That owner then moves first, or the account leaves the file.
+
+**Tests.** `an_account_with_no_key_lets_no_command_pay_anothers_old_id_again`, and `tests/processes/wallet/keyless_moves.rs`.

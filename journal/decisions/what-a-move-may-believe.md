@@ -14,6 +14,9 @@ It had no note of a reader, of a former address, of an earlier head, of a failed
 5. **No disk vouches for itself.** The seal is in shared memory.
 6. **A reader is behind until a journal shows that it is not.** The next head's feed tells it so.
 7. **A key is good only if nothing says that it was given up:** not the old head, the new head, the main ledger or the wallet's file.
+8. **Evidence is of one head.** A journal speaks for its own head and those that it followed. Any other archive is checked as if it were given alone.
+9. **A later run may know more.** It writes that into the journal, and a running wallet reads it.
+10. **No account is funded before the head shows it bound to a book that has the old ids.** A warning protects nobody who acts on it too late.
 
 ## Readers
 

@@ -2,11 +2,13 @@
 //! wallet from using more of that journal than the move has made safe.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, bail};
+use headwater_book::Signer;
 use headwater_format::Address;
 
+use crate::earlier_heads::Version;
 use crate::{Due, EarlierHeads, MarkReader, Setup};
 
 impl Setup {
@@ -34,6 +36,40 @@ impl Setup {
         EarlierHeads { is_marked: true, ..EarlierHeads::read(&self.journal)? }.write(&self.journal)
     }
 
+    /// For a later run of a move, which may know more than the one that made the journal.
+    pub(crate) fn note_later_run(&self, due: &[Due], credited: &[String]) -> Result<()> {
+        let mut earlier = EarlierHeads::read(&self.journal)?;
+        for new in due {
+            match earlier.due.iter_mut().find(|it| it.account == new.account) {
+                // A first key that was once given up stays so.
+                Some(old) if old.key == new.key || new.key == new.account.account => {}
+                Some(old) => {
+                    old.key = new.key;
+                    earlier.hold_feed(new.account);
+                }
+                None => {
+                    earlier.due.push(new.clone());
+                    earlier.backlog.add(new.account);
+                }
+            }
+        }
+        for signer in credited.iter().filter_map(|it| self.signers.get(it)) {
+            earlier.backlog.remove(signer.address);
+        }
+        earlier.write(&self.journal)
+    }
+
+    /// As [`Self::require_no_early_spend`], for a journal that a wallet may use before the next run.
+    pub async fn check_or_hold_feed(&self, account: Address, has_moved: bool) -> Result<()> {
+        let outcome = self.require_no_early_spend(account, has_moved).await;
+        if outcome.is_err() {
+            let mut earlier = EarlierHeads::read(&self.journal)?;
+            earlier.hold_feed(account);
+            earlier.write(&self.journal)?;
+        }
+        outcome
+    }
+
     /// Call it once these accounts have their last keys, and no early spend that their feeds would miss.
     pub fn open_feeds(&self, accounts: &[Address]) -> Result<()> {
         let mut earlier = EarlierHeads::read(&self.journal)?;
@@ -49,28 +85,43 @@ impl Setup {
 pub(crate) struct FeedStart {
     journal: PathBuf,
     account: Address,
-    known: OnceLock<u64>,
+    feed_from: Option<u64>,
+    /// The wallet's file has another key than the account's first.
+    has_new_key: bool,
+    /// None in place of a snapshot holds the feed.
+    known: Mutex<Option<(Option<Version>, Option<u64>)>>,
 }
 
 impl FeedStart {
-    pub fn new(journal: &Path, account: Address, feed_from: Option<u64>) -> Self {
-        let known = feed_from.map_or_else(OnceLock::new, OnceLock::from);
-        Self { journal: journal.into(), account, known }
+    pub fn new(journal: &Path, signer: &Signer, feed_from: Option<u64>) -> Self {
+        let (account, key) = (signer.address, signer.key.public());
+        let has_new_key = key != account.owner && Some(key) != account.account;
+        Self { journal: journal.into(), account, feed_from, has_new_key, known: Mutex::default() }
     }
 
-    /// It fails until the move of the account's owner has looked, which it can while the wallet runs.
+    /// It fails until the move of the account's owner has looked. A move can open or hold it while the
+    /// wallet runs.
     pub fn get(&self) -> Result<u64> {
-        if let Some(first) = self.known.get() {
-            return Ok(*first);
+        if let Some(first) = self.feed_from {
+            return Ok(first);
         }
-        let (account, earlier) = (self.account, EarlierHeads::read(&self.journal)?);
-        let is_replaced =
-            earlier.due.iter().any(|it| it.account == account && it.key != account.account);
-        let first = earlier.checked.get(&account).copied().or((!is_replaced).then_some(0));
-        let first = first.context(
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        let version = EarlierHeads::version(&self.journal);
+        let first = match *known {
+            Some((read, first)) if version.is_none() || version == read => first,
+            _ => known.insert((version, self.read()?)).1,
+        };
+        first.context(
             "the account's replaced key may have spent in this head: run `wallet move` with its \
              owner's key",
-        )?;
-        Ok(*self.known.get_or_init(|| first))
+        )
+    }
+
+    fn read(&self) -> Result<Option<u64>> {
+        let (account, earlier) = (self.account, EarlierHeads::read(&self.journal)?);
+        let is_replaced =
+            |it: &Due| it.account == account && (it.key != account.account || self.has_new_key);
+        let waits = earlier.held.contains(&account) || earlier.due.iter().any(is_replaced);
+        Ok(earlier.checked.get(&account).copied().or((!waits).then_some(0)))
     }
 }

@@ -1,6 +1,7 @@
 //! What a journal keeps of earlier heads outside its cache, which can be lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -13,6 +14,8 @@ use crate::{Debt, Setup, Store, Time, doubled, moving};
 
 const FILE: &str = "earlier-heads";
 
+pub(crate) type Version = (u64, i64, i64, u64);
+
 /// It is empty in a journal that follows no head, or that only release 0.8.0 has had.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct EarlierHeads {
@@ -24,6 +27,8 @@ pub struct EarlierHeads {
     pub due: Vec<Due>,
     /// The accounts whose keys a move has checked, each with the first snapshot of its feed.
     pub(crate) checked: BTreeMap<Address, u64>,
+    /// Those whose checks have failed, or are out of date. Only `checked` opens their feeds.
+    pub(crate) held: BTreeSet<Address>,
     /// A mark of the move that made the journal is final on the main ledger.
     pub(crate) is_marked: bool,
     pub(crate) backlog: Backlog,
@@ -47,6 +52,17 @@ impl EarlierHeads {
 
     pub(crate) fn write(&self, journal: &Path) -> Result<()> {
         doubled::write(&journal.join(FILE), self)
+    }
+
+    pub(crate) fn hold_feed(&mut self, account: Address) {
+        self.checked.remove(&account);
+        self.held.insert(account);
+    }
+
+    /// Changes with every write.
+    pub(crate) fn version(journal: &Path) -> Option<Version> {
+        let file = journal.join(FILE).metadata().ok()?;
+        Some((file.ino(), file.ctime(), file.ctime_nsec(), file.len()))
     }
 
     /// A `since` names no head. If it is an earlier one's, a member could hide payments up to it here.

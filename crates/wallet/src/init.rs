@@ -27,7 +27,8 @@ use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
-use crate::{Due, Journal, Node, Setup, Time, keys, learnt, readers};
+use crate::{Due, Journal, Node, Setup, Time, keys, learnt, moving, readers};
+pub use adoption::Adoption;
 pub use credited::Pockets;
 
 const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
@@ -78,6 +79,10 @@ pub(crate) struct Legacy {
     settled: Option<u64>,
     archived: Vec<Archived>,
     settled_ms: u64,
+    /// The archives' heads that came before the journals' own, whose move or `init` has dealt with them.
+    passed: BTreeSet<HeadId>,
+    /// The accounts that had no book in a head, and so no wallet service there.
+    bookless: BTreeSet<(HeadId, Address)>,
     /// Accounts that the old head shows to have had no ids.
     unused: Vec<Address>,
     /// Accounts whose ids from a head before that are in none of these parts.
@@ -120,6 +125,14 @@ impl Legacy {
 
     fn archive_of(&self, head: HeadId) -> Option<&Archived> {
         self.archived.iter().find(|it| it.head == head)
+    }
+
+    /// Those of whose heads no journal knows anything, as they may have come later.
+    fn lone_archives(&self) -> impl Iterator<Item = &Archived> {
+        let has_journal = |head| self.journals.iter().any(|it| it.contents.head == head);
+        self.archived
+            .iter()
+            .filter(move |it| !self.passed.contains(&it.head) && !has_journal(it.head))
     }
 
     /// Whether the end of an old book is in none of its parts.
@@ -195,8 +208,13 @@ impl Setup {
         if is_first {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
-        if outlook.needs_dates {
-            self.adopt_old_ids(BOOK_PATIENCE).await?;
+        if outlook.needs_dates
+            && let Adoption::Failed(why) = self.adopt_old_ids(None, BOOK_PATIENCE).await?
+        {
+            warn!(
+                "the book has NOT adopted the old ids ({why}): no command may pay an id from these \
+                 accounts until the wallet's role is `paying`"
+            );
         }
         Ok(outlook)
     }
@@ -242,6 +260,7 @@ impl Setup {
                     if has_moved { &mut incomplete } else { &mut unused }.extend(own());
                 }
             }
+            legacy.bookless.extend(unused.iter().chain(&incomplete).map(|it| (head, *it)));
             legacy.unused.extend(unused);
             legacy.incomplete.extend(incomplete);
         }
@@ -257,7 +276,7 @@ impl Setup {
             settled_ms = settled_ms.max(time_ms);
             anyhow::Ok((header.reference(), time_ms))
         };
-        let (mut old_head, mut settled) = (None, None);
+        let (mut old_head, mut settled, mut ended_ms) = (None, None, u64::MAX);
         for folder in folders {
             let name = || format!("--after {}", folder.display());
             if !Journal::is_in(folder).with_context(name)? {
@@ -274,7 +293,11 @@ impl Setup {
             settled = match head == self.head {
                 true => None,
                 false if self.verifier.ledger()?.head(head).await?.is_none() => Some(u64::MAX),
-                false => Some(settlement_of(head).await.with_context(name)?.0.number),
+                false => {
+                    let (last, time_ms) = settlement_of(head).await.with_context(name)?;
+                    ended_ms = time_ms;
+                    Some(last.number)
+                }
             };
             if settled.is_some() {
                 self.require_lists_paid(head, |numbers| cache.has_any_list(numbers))
@@ -306,7 +329,15 @@ impl Setup {
                     last.into_values().filter(|it| !is_whole || accounts.contains(it)).collect();
             }
         }
-        Ok(Legacy { journals, settled, archived, settled_ms, ..Legacy::default() })
+        let mut passed = BTreeSet::new();
+        for OldJournal { folder, contents, .. } in &journals {
+            passed.extend(moving::heads_before(folder)?);
+            // A thief's link can name a head that is yet to come.
+            let named = contents.cache.past()?.heads;
+            let is_earlier = |it: &&Archived| named.contains(&it.head) && it.settled_ms <= ended_ms;
+            passed.extend(archived.iter().filter(is_earlier).map(|it| it.head));
+        }
+        Ok(Legacy { journals, settled, archived, settled_ms, passed, ..Legacy::default() })
     }
 
     pub(crate) fn make_journal(&self, legacy: Legacy, is_first: bool) -> Result<Outlook> {

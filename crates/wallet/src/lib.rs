@@ -54,7 +54,7 @@ pub use command::{Command, UnfitToken};
 pub use config::Setup;
 pub use earlier_heads::{Due, EarlierHeads};
 pub use headwater_book as engine;
-pub use init::{Outlook, Past, Pockets};
+pub use init::{Adoption, Outlook, Past, Pockets};
 pub use journal::{Journal, Store};
 pub use keys::has_run;
 pub use move_marks::{MarkReader, MoveMark};

@@ -139,6 +139,7 @@ impl Setup {
                 && books.all(|it| old.accounts.contains(&it) || !new.accounts.contains(&it))
                 && (new.is_stale || !old.is_stale)
             {
+                self.note_later_run(&legacy.due, credited)?;
                 return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
             }
             ensure!(

@@ -67,7 +67,7 @@ impl Service {
             earlier.drop_old_since(signer, is_new);
         }
         let account = |(name, signer): (&String, &Signer)| {
-            let start = FeedStart::new(&folder, signer.address, feed_starts.get(name).copied());
+            let start = FeedStart::new(&folder, signer, feed_starts.get(name).copied());
             (name.clone(), Account::new(signer, head, start))
         };
         let accounts = signers.iter().map(account).collect();

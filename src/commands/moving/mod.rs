@@ -1,6 +1,7 @@
 //! `wallet move`. See `journal/decisions/a-successor.md`.
 
 mod arrears;
+mod binding;
 mod carrier;
 mod estate;
 mod marks;
@@ -153,7 +154,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         unmoved.push(account);
     }
     for (change, has_moved) in &replaced {
-        setup.require_no_early_spend(change.account, *has_moved).await?;
+        setup.check_or_hold_feed(change.account, *has_moved).await?;
     }
     let mut checked = accounts.clone();
     for &(_, account) in &others {
@@ -168,7 +169,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
             has_moved
         };
         if is_due {
-            setup.require_no_early_spend(account, has_moved).await?;
+            setup.check_or_hold_feed(account, has_moved).await?;
             checked.push(account);
         }
     }
@@ -196,7 +197,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let placing = marks.place(&key, Views::new(ledger, &member.verifier.manifest(), owner), out);
     deposit::in_time(Instant::now() + ledger_patience, placing).await?;
     setup.note_marks()?;
-    setup.adopt_old_ids(HEAD_TIMEOUT).await?;
+    let funded = debts.iter().flat_map(|it| &it.accounts).filter(|it| unmoved.contains(it));
+    binding::bind_to_old_ids(setup, (&member, &key), old_head, funded.copied().collect()).await?;
     for debt in debts {
         carrier.carry(debt.balances).await?;
         for account in debt.accounts {

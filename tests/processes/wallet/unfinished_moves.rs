@@ -141,7 +141,7 @@ async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
     assert!(!is_held(&other.until(Method::GET, feed, &Value::Null, is_answer).await));
 }
 
-async fn interrupt_after_mark(firm: &Firm, home: &Path, command: &str) {
+pub async fn interrupt_after_mark(firm: &Firm, home: &Path, command: &str) {
     // The deposit waits until the mark is final, which slow blocks put off.
     let admin = firm.net.ledger_admin().unwrap();
     admin.set_block_ms(3000).await.unwrap();
@@ -203,11 +203,11 @@ async fn a_journal_that_lacks_an_unfinished_moves_debts_does_not_drop_them() {
 }
 
 /// With the second owner's account, which has 5000.
-async fn firm_of_two_owners(heads: usize) -> (Firm, Address) {
+pub async fn firm_of_two_owners(heads: usize) -> (Firm, Address) {
     firm_with_a_till(heads, 1).await
 }
 
-async fn firm_with_a_till(heads: usize, owning_member: usize) -> (Firm, Address) {
+pub async fn firm_with_a_till(heads: usize, owning_member: usize) -> (Firm, Address) {
     let mut firm = firm_with_heads(heads).await;
     let owner = firm.net.address(member(owning_member)).owner;
     let till = Address::new(owner, Some(new_key(&firm, "till.key").public()));
@@ -218,12 +218,12 @@ async fn firm_with_a_till(heads: usize, owning_member: usize) -> (Firm, Address)
     (firm, till)
 }
 
-fn second_owners_key(firm: &Firm) -> String {
+pub fn second_owners_key(firm: &Firm) -> String {
     firm.net.folder(member(1)).join("funds.key").display().to_string()
 }
 
 /// Closes the head, and stops the wallet once it has seen that.
-async fn wind_up(firm: &Firm, wallet: &Service, head: usize) {
+pub async fn wind_up(firm: &Firm, wallet: &Service, head: usize) {
     firm.close(head).await;
     let mut order = firm.order(&format!("last-{head}"), 1);
     (order["account"], order["created_at"]) = (json!("desk"), json!(Time(1)));
@@ -321,7 +321,7 @@ async fn an_archive_alone_does_not_drop_an_unfinished_moves_debts() {
 }
 
 /// Tells only the main ledger. Returns the next head's configuration, with a new key.
-fn revoke_tills_key(firm: &Firm, till: Address, owner_key: &str) -> Value {
+pub fn revoke_tills_key(firm: &Firm, till: Address, owner_key: &str) -> Value {
     firm.run_in(0, &format!("rekey {till} --only ledger --key {owner_key}")).unwrap();
     new_key(firm, "new.key");
     let mut config = firm.config_in(1);
@@ -330,7 +330,6 @@ fn revoke_tills_key(firm: &Firm, till: Address, owner_key: &str) -> Value {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an account with no key lets an old id be paid again")]
 async fn an_account_with_no_key_lets_no_command_pay_anothers_old_id_again() {
     let (firm, till) = firm_with_a_till(2, 0).await;
     let payee = Address::owner_only(SecretKey::generate().public());
@@ -347,12 +346,11 @@ async fn an_account_with_no_key_lets_no_command_pay_anothers_old_id_again() {
         format!("pay {payee} 100 --id invoice --from {} --key {}", firm.account, key.display());
     let outcome = firm.run_in(1, &pay);
     let paid = firm.net.client(NEXT).unwrap().balance(&payee).await.unwrap().amount;
-    assert_eq!(paid, 0, "known issue: an account with no key lets an old id be paid again");
+    assert_eq!(paid, 0, "an account with no key lets an old id be paid again");
     assert!(outcome.unwrap_err().contains("history is gone"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a second run leaves a revoked key's feed open")]
 async fn a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_move() {
     let (firm, till) = firm_of_two_owners(2).await;
     wind_up(&firm, &firm, 0).await;
@@ -373,5 +371,5 @@ async fn a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_
     let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");
     let is_answer = |it: &Value| is_held(it) || it["payments"][0]["kind"] == "received";
     let page = wallet.until(Method::GET, &feed, &Value::Null, is_answer).await;
-    assert!(is_held(&page), "known issue: a second run leaves a revoked key's feed open: {page}");
+    assert!(is_held(&page), "a second run leaves a revoked key's feed open: {page}");
 }

@@ -14,7 +14,7 @@ use crate::support::*;
 
 const INIT: &str = "wallet init --after ../first/journal";
 
-async fn read_to_the_end(wallet: &Service, query: &str) {
+pub async fn read_to_the_end(wallet: &Service, query: &str) {
     let mut from = "0".to_owned();
     for _ in 0..2 {
         let path = format!("/v1/incoming?from={from}{query}");
@@ -268,7 +268,7 @@ async fn a_reader_is_not_forgotten_in_a_head_that_ends_before_it_asks() {
     assert_fails(&home, &firm.move_from(1, "second"), "has asked for");
 }
 
-async fn first_page(wallet: &Service, query: &str) -> Value {
+pub async fn first_page(wallet: &Service, query: &str) -> Value {
     let is_answer = |it: &Value| it["error"]["code"] != "not_ready";
     wallet.until(Method::GET, &format!("/v1/incoming{query}"), &Value::Null, is_answer).await
 }
@@ -348,7 +348,6 @@ async fn only_a_receiver_that_may_lack_the_last_heads_income_is_told_of_a_gap() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an older journal vouches for a later head")]
 async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
     let firm = firm_with_heads(3).await;
     firm.close(0).await;
@@ -364,7 +363,7 @@ async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
         (firm.home_with("third", &firm.config_in(2)), "wallet init --after ../archive");
     assert_fails(&home, init, "--credited desk");
     let refusal = try_run(&home, &format!("{init} --after ../first/journal"))
-        .expect_err("known issue: an older journal vouches for a later head");
+        .expect_err("an older journal vouches for a later head");
     assert!(refusal.contains("--credited desk"), "{refusal}");
 }
 

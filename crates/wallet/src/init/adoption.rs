@@ -4,34 +4,61 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_book::{Config, Effects, Role, Standing, Task};
+use headwater_book::{Config, Effects, Links, Note, Role, Signer, Standing, Task};
+use headwater_client::Client;
+use headwater_format::{Address, HeadId, SecretKey};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::core::{Core, Handle};
-use crate::{EarlierHeads, Journal, Setup, keys};
+use crate::incoming::first_kept;
+use crate::questions::Members;
+use crate::report::explain_bar;
+use crate::{EarlierHeads, Journal, Node, Setup, keys};
 
 const PAUSE: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const NO_MEMBER: &str = "wait until a member answers, and its head is saving";
+
+#[derive(PartialEq)]
+pub enum Adoption {
+    Done,
+    /// A wallet has run on the journal.
+    LeftToWallet,
+    /// With what to do about it.
+    Failed(String),
+}
 
 impl Setup {
     /// Does what the wallet's first start would, and takes up none of its orders.
-    pub async fn adopt_old_ids(&self, patience: Duration) -> Result<()> {
+    pub async fn adopt_old_ids(
+        &self,
+        owner: Option<&SecretKey>,
+        patience: Duration,
+    ) -> Result<Adoption> {
         if keys::has_run(&self.journal)? {
-            return Ok(());
+            return Ok(Adoption::LeftToWallet);
+        }
+        let earlier = EarlierHeads::read(&self.journal)?;
+        let Some(signers) = self.adopters(owner, &earlier, patience).await else {
+            return Ok(Adoption::Failed(NO_MEMBER.into()));
+        };
+        if signers.is_empty() {
+            return Ok(Adoption::Failed("give an account the key that the file has".into()));
         }
         let (_journal, mut contents) = Journal::open(&self.journal, self.head, &self.listed())?;
         contents.tasks.clear();
         let config = Config {
             role: Role::Service,
-            signers: self.signers.values().cloned().collect(),
+            signers,
             seed: rand::random(),
             may_have_forgotten: false,
             disowned: self.disowned.clone(),
         };
         let mut core =
             Core::new(config, contents, Box::new(|_: Option<&[Task]>, _: &Effects| Ok(false)))?;
-        core.wallet().set_earlier_formers(EarlierHeads::read(&self.journal)?.formers);
+        core.wallet().set_earlier_formers(earlier.formers);
         let mut remotes = self.remotes.clone();
         remotes.partner = None;
         let (_reloaded, remotes) = watch::channel(remotes);
@@ -43,15 +70,77 @@ impl Setup {
                 }
             })
             .await;
-            Ok(standing().await == Some(Standing::Current))
+            Ok(standing().await)
         };
-        // A key may be missing on purpose, so that must not stop a move.
-        if !core.run(remotes, self.verifier.clone(), adopting).await? {
-            warn!(
-                "the book has NOT adopted the old ids, as a member or a key is missing: start the \
-                 wallet before any command pays an id from its accounts"
-            );
+        Ok(match core.run(remotes, self.verifier.clone(), adopting).await? {
+            Some(Standing::Current) => Adoption::Done,
+            Some(Standing::Barred(bar)) => Adoption::Failed(explain_bar(bar)),
+            _ => Adoption::Failed(NO_MEMBER.into()),
+        })
+    }
+
+    /// A wallet adopts nothing while it cannot bind an account. So the `owner` signs for its accounts
+    /// whose keys are missing, and any other such account is left out. None if no member answers.
+    async fn adopters(
+        &self,
+        owner: Option<&SecretKey>,
+        earlier: &EarlierHeads,
+        patience: Duration,
+    ) -> Option<Vec<Signer>> {
+        let (remotes, link) =
+            (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
+        let (members, verifier) =
+            (Members::new(remotes.1, self.verifier.clone(), link.1), &self.verifier);
+        let mut signers = Vec::new();
+        for (name, signer) in &self.signers {
+            let (account, mut signer) = (signer.address, signer.clone());
+            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            let asking = async {
+                loop {
+                    match members.ask(ask).await {
+                        Ok(proven) => return proven.record,
+                        Err(_) => sleep(RETRY_PAUSE).await,
+                    }
+                }
+            };
+            let record = timeout(patience, asking).await.ok()?;
+            if !record.can_spend(&account, &signer.key.public()) {
+                match owner.filter(|it| it.public() == account.owner) {
+                    Some(owner) => signer.key = owner.clone().into(),
+                    None if record.book.is_none() => {
+                        warn!(
+                            "`accounts.{name}` lacks its key, so it is bound to no book: no command \
+                             may pay an id from it until its owner has moved it, or the wallet's role \
+                             is `paying`"
+                        );
+                        continue;
+                    }
+                    None => {}
+                }
+            }
+            earlier.drop_old_since(&mut signer, self.new_accounts.contains(name));
+            signers.push(signer);
         }
-        Ok(())
+        Some(signers)
+    }
+
+    /// Whether the links of this book show that it has adopted the ids of that head.
+    pub async fn has_adopted(&self, client: &Client, book: Address, head: HeadId) -> Result<bool> {
+        let mut after = Default::default();
+        loop {
+            let Links { links, end, .. } =
+                match self.verifier.links_after(client, book, after).await {
+                    Err(error) if first_kept(&error).is_some() => return Ok(false),
+                    page => page?,
+                };
+            let mut notes = links.iter().filter_map(|it| Note::read(&it.body.link()?.note));
+            if notes.any(|it| {
+                matches!(it, Note::Book { of, .. } | Note::Memos { of, .. } if of.head == head)
+            }) {
+                return Ok(true);
+            }
+            let Some(last) = links.last().filter(|_| end.is_none()) else { return Ok(false) };
+            after = (last.body.id(), last.snapshot);
+        }
     }
 }

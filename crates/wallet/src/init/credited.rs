@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use headwater_book::Signer;
-use headwater_format::{Address, Asset};
+use headwater_format::{Address, Asset, HeadId};
 use headwater_store::{Cursor, Lens};
 
 use super::{Legacy, OldJournal};
@@ -59,19 +59,28 @@ impl Setup {
         (legacy, pockets): (&Legacy, &Pockets),
         under_way: &[Address],
     ) -> Result<()> {
-        let credited = &legacy.credited;
-        if let Some(name) = credited.iter().find(|it| !self.signers.contains_key(*it)) {
+        if let Some(name) = legacy.credited.iter().find(|it| !self.signers.contains_key(*it)) {
             bail!("--credited {name}: the wallet's file has no account of that name");
         }
-        let settled = match &legacy.journals[..] {
-            [] => legacy.archived.last().map(|it| it.settled.number),
-            _ => legacy.settled,
-        };
-        let Some(settled) = settled else { return Ok(()) };
-        let folders = legacy.journals.iter().map(|it| it.folder.as_path());
+        let of_journals = legacy.journals.last().zip(legacy.settled);
+        let of_journals =
+            of_journals.map(|(it, last)| (it.contents.head, last, &legacy.journals[..]));
+        let lone = legacy.lone_archives().map(|it| (it.head, it.settled.number, &[][..]));
+        let mut ends = of_journals.into_iter().chain(lone);
+        ends.try_for_each(|end| self.require_credited_in(end, (legacy, pockets), under_way))
+    }
+
+    /// Only the `journals` of a head speak for its readers.
+    fn require_credited_in(
+        &self,
+        (head, settled, journals): (HeadId, u64, &[OldJournal]),
+        (legacy, pockets): (&Legacy, &Pockets),
+        under_way: &[Address],
+    ) -> Result<()> {
+        let (credited, folders) = (&legacy.credited, journals.iter().map(|it| it.folder.as_path()));
         let evidence = Evidence {
             settled,
-            posted: legacy.journals.iter().map(Posted::by).collect::<Result<_>>()?,
+            posted: journals.iter().map(Posted::by).collect::<Result<_>>()?,
             earlier: folders.clone().map(EarlierHeads::read).collect::<Result<_>>()?,
             readers: Facts::of(folders)?,
         };
@@ -88,8 +97,10 @@ impl Setup {
                 );
             }
         }
-        for (name, signer) in unvouched().filter(|it| !under_way.contains(&it.1.address)) {
-            if let Some(why) = legacy.why_readers_are_unknown(signer)? {
+        let is_exempt =
+            |it: Address| under_way.contains(&it) || legacy.bookless.contains(&(head, it));
+        for (name, signer) in unvouched().filter(|it| !is_exempt(it.1.address)) {
+            if let Some(why) = why_readers_are_unknown(journals, signer)? {
                 bail!(
                     "nothing shows that your programs have read all that `accounts.{name}` got in the \
                      old head, as {why}. This head's feeds never show that: make sure that all of it \
@@ -190,36 +201,30 @@ impl Evidence<'_> {
     }
 }
 
-impl Legacy {
-    fn why_readers_are_unknown(&self, signer: &Signer) -> Result<Option<&'static str>> {
-        // With no book, it has had no wallet service.
-        if [&self.unused, &self.incomplete].iter().any(|it| it.contains(&signer.address)) {
-            return Ok(None);
-        }
-        let (mut folders, mut is_whole, mut has_run) = (Vec::new(), false, false);
-        let mut in_book = None;
-        for journal in &self.journals {
-            let has_account = addresses(signer).any(|it| journal.accounts.contains(&it));
-            if has_account || journal.accounts.is_empty() {
-                folders.push(journal.folder.as_path());
-                is_whole |= journal.is_whole;
-                if let Some(readers) =
-                    journal.contents.cache.readers()?.filter(|_| journal.is_whole)
-                {
-                    in_book.get_or_insert_with(BTreeSet::new).extend(readers);
-                }
-                has_run |= keys::has_run(&journal.folder)?;
+fn why_readers_are_unknown(
+    journals: &[OldJournal],
+    signer: &Signer,
+) -> Result<Option<&'static str>> {
+    let (mut folders, mut is_whole, mut has_run) = (Vec::new(), false, false);
+    let mut in_book = None;
+    for journal in journals {
+        let has_account = addresses(signer).any(|it| journal.accounts.contains(&it));
+        if has_account || journal.accounts.is_empty() {
+            folders.push(journal.folder.as_path());
+            is_whole |= journal.is_whole;
+            if let Some(readers) = journal.contents.cache.readers()?.filter(|_| journal.is_whole) {
+                in_book.get_or_insert_with(BTreeSet::new).extend(readers);
             }
+            has_run |= keys::has_run(&journal.folder)?;
         }
-        Ok(if folders.is_empty() {
-            Some("no journal that had it is given")
-        } else if has_run && !is_whole {
-            Some(
-                "its journal ends before the settlement, which a run of the wallet there would mend",
-            )
-        } else {
-            let facts = Facts::of(folders)?;
-            readers::why_unknown(&facts).or(match in_book {
+    }
+    Ok(if folders.is_empty() {
+        Some("no journal that had it is given")
+    } else if has_run && !is_whole {
+        Some("its journal ends before the settlement, which a run of the wallet there would mend")
+    } else {
+        let facts = Facts::of(folders)?;
+        readers::why_unknown(&facts).or(match in_book {
                 None if has_run => Some("its journal lacks a part of the book, which notes them"),
                 Some(all) if !all.is_subset(&facts.in_book()) => Some(
                     "the book notes a reader or webhook that no journal given as --after has had. Another copy \
@@ -227,6 +232,5 @@ impl Legacy {
                 ),
                 _ => None,
             })
-        })
-    }
+    })
 }

@@ -4,7 +4,6 @@ use anyhow::Result;
 use headwater_format::Address;
 
 use super::{Legacy, OldJournal};
-use crate::archives::Archived;
 use crate::moving::lacks_ids_of;
 use crate::readers::{Backlog, Facts};
 use crate::{EarlierHeads, Setup};
@@ -13,12 +12,10 @@ impl Setup {
     /// An account that joined a journal late has none of its ids from earlier heads there.
     pub(super) fn lacking_in(
         &self,
-        Legacy { journals, archived, .. }: &Legacy,
+        Legacy { journals, archived, passed, .. }: &Legacy,
     ) -> Result<Vec<Address>> {
         let mut lacking = Vec::new();
-        let is_earlier =
-            |archive: &Archived| journals.iter().all(|it| it.contents.head != archive.head);
-        if journals.is_empty() || archived.iter().any(is_earlier) {
+        if journals.is_empty() || archived.iter().any(|it| passed.contains(&it.head)) {
             return Ok(lacking);
         }
         for signer in self.signers.values() {
@@ -36,9 +33,10 @@ impl Setup {
     pub(super) fn earlier_heads(&self, legacy: &Legacy, is_first: bool) -> Result<EarlierHeads> {
         let follows = legacy.settled_ms > 0 || legacy.may_follow_a_head;
         let unvouched = self.signers.iter().filter(|it| follows && !legacy.credited.contains(it.0));
+        let unvouched = Vec::from_iter(unvouched.map(|it| it.1.address));
         let readers = Facts::of(legacy.journals.iter().map(|it| it.folder.as_path()))?;
         let mut new = EarlierHeads {
-            backlog: Backlog::new(unvouched.map(|it| it.1.address).collect(), readers),
+            backlog: Backlog::new(unvouched.clone(), readers),
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
             accounts: self.addresses().into_values().filter(|_| follows).collect(),
@@ -48,6 +46,9 @@ impl Setup {
         for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {
             new = EarlierHeads::read(&journal.folder)?;
             new.settled_ms = new.settled_ms.max(legacy.settled_ms);
+        }
+        if legacy.lone_archives().next().is_some() {
+            new.backlog = Backlog::new(unvouched, Facts::default());
         }
         // Once a wallet has run in this head, an account of the last may have been given up here.
         let was_former = |address: &&Address| {

@@ -1,7 +1,6 @@
 //! In a new head, the key in an address spends again until its owner replaces it there too.
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::Address;
 use tokio::sync::watch;
 
 use super::Legacy;
@@ -16,13 +15,15 @@ impl Setup {
         for journal in &legacy.journals {
             keys.extend(last_keys::read(&journal.folder)?);
         }
-        let archive = match legacy.journals.last().filter(|_| legacy.settled.is_some()) {
-            Some(journal) => legacy.archive_of(journal.contents.head),
-            None => legacy.archived.iter().max_by_key(|it| it.settled_ms),
-        };
-        if let Some(records) = archive.map(|it| it.open()?.records()).transpose()? {
-            let last = |it: Address| (it, records.get(&it).map_or(it.account, |record| record.key));
-            keys.extend(self.listed().into_iter().map(last));
+        for archive in &legacy.archived {
+            let records = archive.open()?.records()?;
+            for account in self.listed() {
+                let last = records.get(&account).map_or(account.account, |it| it.key);
+                // No head undoes what another shows to be replaced.
+                if keys.get(&account).is_none_or(|it| *it == account.account) {
+                    keys.insert(account, last);
+                }
+            }
         }
         // A move into that head may have stopped before it set the key.
         for journal in &legacy.journals {

@@ -26,6 +26,14 @@ impl Backlog {
         Self { accounts, finished: old }
     }
 
+    pub fn add(&mut self, account: Address) {
+        self.accounts.push(account);
+    }
+
+    pub fn remove(&mut self, account: Address) {
+        self.accounts.retain(|it| *it != account);
+    }
+
     /// Whether any reader has finished one of its feeds in the head before.
     pub fn was_read(&self, account: Address) -> bool {
         let start = format!("{account},");

@@ -1,0 +1,103 @@
+//! No move funds an account from which a command could pay an old id again, whichever key is missing.
+
+use std::path::Path;
+
+use headwater_format::{Address, Output, SecretKey};
+use headwater_wallet::Time;
+use serde_json::{Value, json};
+
+use super::firm::Firm;
+use super::later_heads::new_key;
+use super::moves::ended;
+use super::next_heads::NEXT;
+use super::unfinished_moves::*;
+use crate::support::*;
+
+/// Its first head has paid the id `invoice` to the last of these, and has settled.
+async fn firm_that_has_paid(owning_member: usize) -> (Firm, Address, Address) {
+    let (firm, till) = firm_with_a_till(2, owning_member).await;
+    let payee = Address::owner_only(SecretKey::generate().public());
+    let order = json!({
+        "id": "invoice", "account": "desk", "to": payee, "amount": "100", "created_at": Time::now(),
+    });
+    assert_eq!(ended(&firm, "/v1/payments", order).await["status"], "saved");
+    wind_up(&firm, &firm, 0).await;
+    (firm, till, payee)
+}
+
+fn pay(firm: &Firm, (from, key): (Address, &str), id: &str, to: Address) -> Result<Value, String> {
+    let key = firm.folder.path().join(key);
+    firm.run_in(1, &format!("pay {to} 100 --id {id} --from {from} --key {}", key.display()))
+}
+
+fn assert_not_paid_again(firm: &Firm, from: (Address, &str), payee: Address) {
+    let refusal = pay(firm, from, "invoice", payee).expect_err("it has paid again");
+    // A command pays no id from an account whose book is another's.
+    let reasons = ["history is gone", "ids are in the book of"];
+    assert!(reasons.iter().any(|it| refusal.contains(it)), "{refusal}");
+}
+
+fn by_second_owner(firm: &Firm) -> String {
+    firm.move_from(0, "first").replace(&firm.owner_key(), &second_owners_key(firm))
+}
+
+#[tokio::test]
+async fn the_old_ids_are_adopted_though_the_books_own_account_gets_no_key() {
+    let (firm, till, payee) = firm_that_has_paid(0).await;
+    let (desk, owner) = (firm.account, firm.owner_key());
+    firm.run_in(0, &format!("rekey {desk} --only ledger --key {owner}")).unwrap();
+    run(&firm.home_with("next", &firm.config_in(1)), &firm.move_from(0, "first"));
+    assert_not_paid_again(&firm, (till, "till.key"), payee);
+    let key = new_key(&firm, "new.key").public();
+    firm.run_in(1, &format!("rekey {desk} --new-key {key} --key {owner}")).unwrap();
+    assert_not_paid_again(&firm, (desk, "new.key"), payee);
+}
+
+#[tokio::test]
+async fn each_owners_move_binds_its_account_though_the_others_has_no_key() {
+    let (firm, till, payee) = firm_that_has_paid(1).await;
+    let config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
+    let moving = |home: &Path| {
+        run(home, &firm.move_from(0, "first"));
+        assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
+    };
+    let wallet = firm.serve("next", &config, moving).await;
+    wallet.status_when(|it| it["role"] == "replaced").await;
+    wallet.process.stop().await.unwrap();
+    run(&wallet.home, &by_second_owner(&firm));
+    assert_not_paid_again(&firm, (till, &second_owners_key(&firm)), payee);
+    wallet.crash().await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+}
+
+#[tokio::test]
+async fn an_account_is_not_funded_while_a_thiefs_book_holds_up_the_adoption() {
+    let (firm, till, payee) = firm_that_has_paid(1).await;
+    firm.net.pay(NEXT, Output::new(100, till)).await.unwrap();
+    pay(&firm, (till, "till.key"), "theft", firm.payee).unwrap();
+    let mut config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
+    let home = firm.home_with("next", &config);
+    assert_fails(&home, &firm.move_from(0, "first"), "has not adopted the old ids");
+    assert_eq!(firm.net.client(NEXT).unwrap().balance(&firm.account).await.unwrap().amount, 0);
+    let refusal = try_run(&home, &by_second_owner(&firm)).unwrap_err();
+    config["accounts"]["till"]["feed_from"] = json!(refusal.split('"').nth(1).unwrap());
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    run(&home, &by_second_owner(&firm));
+    run(&home, &firm.move_from(0, "first"));
+    assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
+}
+
+#[tokio::test]
+async fn an_account_is_not_funded_on_the_word_of_a_wallet_that_has_only_started() {
+    let (firm, till, payee) = firm_that_has_paid(1).await;
+    let mut config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
+    let (early, command) = (firm.home_with("early", &config), firm.move_from(0, "first"));
+    interrupt_after_mark(&firm, &early, &command).await;
+    let take = |to: &Path| std::fs::rename(early.join("journal"), to.join("journal")).unwrap();
+    let wallet = firm.serve("next", &config, take).await;
+    wallet.status_when(|it| it["role"] == "replaced").await;
+    assert_fails(&wallet.home, &command, "name a new `journal`");
+    config["journal"] = json!("new-journal");
+    run(&firm.home_with("new", &config), &command);
+    assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
+}
