@@ -12,3 +12,24 @@
 **Cost.** A change of book waits for the ledger, and may cost one more transfer. `send` has a `--leave-ids`.
 
 **Tests.** `a_change_of_book_signs_for_no_key_that_replaced_head_keys_may_have_made_up`, which shows that nothing is signed but forges no record, and `a_record_from_before_an_account_had_a_book_lets_it_leave_no_ids_behind`.
+
+## A wallet could still bind the account after the check
+
+**Found by** the same developer, by reading. On real processes, a wallet that started while the `Rekey` was on its way paid an invoice, and the new wallet paid it again.
+
+**Cause.** However new the record is, the check and the change are two steps. A `Rekey` fails after another `Rekey`, but not after a link.
+
+**Fix.** The command first binds an account with no book to itself, by an empty link that the owner signs. The head takes that link or a wallet's, never both. From then on only a `Rekey` can change the book, so the check holds until the change. A prepared file carries the link too.
+A run that is cut off between the two leaves an account with an open book, which wallets and a second run already deal with.
+
+| Option, not built | Why not |
+|---|---|
+| Look again after the change | The record no longer shows the old book, and the new wallet may have paid by then. |
+| Take the account's key away first | A wallet may sign with the owner's. |
+| A `Rekey` that names the old book | That is a new version of rounds, which no open head takes before all have upgraded. |
+| [The wallet reads the account's last link](a-closed-book-was-taken-for-adopted.md) | History may be gone, and a limited token cannot read the other book. |
+| Bind it to a spare account's book | The account could later have its own. But a wallet that lists it as `former` just then would wait for ever for that book to close. |
+
+**Cost.** One more transfer, and the account is then a closed book, so it cannot get its own in this head. A file that 0.8.0 prepared for an account with no book needs `--leave-ids`, or must be prepared again.
+
+**Tests.** Both of `book_changes.rs`, each with the key online and offline.

@@ -11,6 +11,7 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::rekey::{is_body_of, own_link};
 use crate::output::Output;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -39,9 +40,20 @@ pub struct Prepared {
 
 /// What a file does, taken only from what is signed.
 pub enum Purpose<'a> {
-    Rekey { rekey: Rekey, rekeys: u32, transfer: &'a Transfer, revocation: Option<Revocation<'a>> },
+    Rekey {
+        rekey: Rekey,
+        rekeys: u32,
+        /// Goes first, if the book changes and the account had none.
+        link: Option<&'a Transfer>,
+        transfer: &'a Transfer,
+        revocation: Option<Revocation<'a>>,
+    },
     Revocation(Revocation<'a>),
-    Deposit { deposit: &'a Deposit, entry: Entry, transfer: &'a Transfer },
+    Deposit {
+        deposit: &'a Deposit,
+        entry: Entry,
+        transfer: &'a Transfer,
+    },
 }
 
 /// Of the key in the file's `from`.
@@ -115,22 +127,26 @@ impl Prepared {
         {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
-        let last = self.ledger.zip(self.transfers.last());
-        let revocation = last
-            .filter(|(ledger, it)| it.body == Rekey::revocation(*ledger, self.from))
-            .map(|(ledger, transfer)| Revocation { ledger, transfer });
+        let revocation = self.revocation();
         let others = &self.transfers[..self.transfers.len() - usize::from(revocation.is_some())];
         if let ([], Some(revocation)) = (others, revocation) {
             return Ok(Purpose::Revocation(revocation));
         }
-        if let ([transfer], Some(rekeys)) = (others, self.rekeys)
+        let link = others.first().filter(|it| it.body == own_link(self.head, self.from));
+        if let ([transfer], Some(rekeys)) = (&others[usize::from(link.is_some())..], self.rekeys)
             && let Some(&rekey) = transfer.body.rekey()
             && rekey.account == self.from
-            && super::rekey::is_body_of(&transfer.body, rekey, self.head, rekeys)
+            && is_body_of(&transfer.body, rekey, self.head, rekeys)
         {
-            return Ok(Purpose::Rekey { rekey, rekeys, transfer, revocation });
+            return Ok(Purpose::Rekey { rekey, rekeys, link, transfer, revocation });
         }
         bail!("the file is neither one deposit nor one change of key: prepare it again")
+    }
+
+    pub fn revocation(&self) -> Option<Revocation<'_>> {
+        let last = self.ledger.zip(self.transfers.last());
+        last.filter(|(ledger, it)| it.body == Rekey::revocation(*ledger, self.from))
+            .map(|(ledger, transfer)| Revocation { ledger, transfer })
     }
 
     /// A false code would mislead the signer, so it counts only if the signed `head` vouches for it.

@@ -6,13 +6,13 @@ use headwater_client::Client;
 use headwater_client::api::explain;
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    Account, Address, Answer, Body, HeadAddress, HeadId, Manifest, PublicKey, Rejection, Rekey,
-    SecretKey, Terms, Transfer, encode,
+    Account, Address, Answer, Body, HeadAddress, HeadId, Link, Manifest, PublicKey, Rejection,
+    Rekey, SecretKey, Terms, Transfer, TransferId, encode,
 };
 use headwater_wallet::Verifier;
 use headwater_wallet::engine::Proven;
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::client::{
     HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within,
@@ -25,6 +25,10 @@ use crate::output::Output;
 const LEAST_NONCE: u64 = 1 << 52;
 /// How long the head's half waits for the ledger.
 const LEDGER_GLANCE: Duration = Duration::from_millis(500);
+/// How long a link is resent before the account's record is read, as another link may have won.
+const LINK_PATIENCE: Duration = Duration::from_secs(2);
+const SETTLED: &str = "the head has settled, and the main ledger pays what was left to the account's \
+                       owner. To revoke the key there, use --only ledger";
 
 /// Give an account another key in this head, as when its key is stolen, and revoke its first key on the main ledger.
 ///
@@ -233,24 +237,27 @@ async fn change_key(
         );
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
         let change = Rekey { account, key, book };
-        match (args.leave_ids, &args.prepare) {
-            (true, _) => {}
-            (false, Some(_)) => check_book(change, record)?,
-            (false, None) => {
-                require_no_ids_left((client, &manifest), (change, record), &args.ledger, deadline)
-                    .await?
-            }
+        let keeps_ids = book.is_some() && !args.leave_ids;
+        if keeps_ids {
+            check_book(change, record)?;
         }
+        let link =
+            (keeps_ids && record.book.is_none()).then(|| own_link(head, account).sign(owner));
         if let Some(file) = &args.prepare {
             let is_same = |it: &Body| is_body_of(it, change, head, record.rekeys);
             let earlier = Prepared::read(file).ok();
             let earlier = earlier.and_then(|it| it.bodies().find(|it| is_same(it)).cloned());
             let body = earlier.unwrap_or_else(|| fresh_body(change, head, record.rekeys));
-            let mut prepared = Prepared::new(head, account, vec![body.sign([])]);
+            let transfers = link.into_iter().chain([body.sign([])]).collect();
+            let mut prepared = Prepared::new(head, account, transfers);
             if args.only.is_none() && revocation::is_due(change) {
                 prepared = prepared.revoking_on(manifest.ledger);
             }
             return prepared.after_rekeys(record.rekeys).hand_over(file, out).map(|()| None);
+        }
+        if let Some(link) = &link {
+            let bound = bind((client, &manifest), (account, link), &args.ledger, deadline).await?;
+            check_book(change, bound)?;
         }
         let transfer = fresh_body(change, head, record.rekeys).sign(owner);
         let (id, nonce) = (transfer.id(), transfer.body.valid_until.unwrap_or_default());
@@ -278,23 +285,36 @@ fn check_book(Rekey { account, book, .. }: Rekey, record: Account) -> Result<()>
     }
 }
 
-/// A link binds an account with no change of key, so only a new record shows that it has no book.
-async fn require_no_ids_left(
+/// Binds an account that has no book to its own, and says nothing of any id.
+pub fn own_link(head: HeadId, account: Address) -> Body {
+    let link = Link::new(account, account, Vec::new());
+    link.into_body(head, TransferId::default(), Vec::new(), Vec::new())
+}
+
+/// Returns a record that has a book, by this [`own_link`] or by a link that came first.
+///
+/// Any wallet's link can bind an account that has none, and a `Rekey` would override that unseen.
+/// Once it has one, only another `Rekey` changes it, and ours then fails.
+async fn bind(
     head: (&Client, &Manifest),
-    (change, record): (Rekey, Account),
+    (account, link): (Address, &Transfer),
     ledger: &LedgerArgs,
     deadline: Instant,
-) -> Result<()> {
-    if change.book.is_none() || record.book.is_some() {
-        return check_book(change, record);
+) -> Result<Account> {
+    let unchanged = "the key and the book are not changed, as the account must first get a book \
+                     of its own. Run the same command again";
+    loop {
+        let until = deadline.min(Instant::now() + LINK_PATIENCE);
+        let answer = head.0.deliver(&encode(link), until).await?;
+        let failure = || format!("{unchanged}: {}", explain(answer));
+        let record = present_record(head, account, ledger, deadline).await.with_context(failure)?;
+        if record.book.is_some() {
+            return Ok(record);
+        }
+        ensure!(answer != Answer::Rejected(Rejection::Settled), SETTLED);
+        ensure!(!answer.is_final() && until < deadline, failure());
+        sleep_until(until).await;
     }
-    let present = present_record(head, change.account, ledger, deadline).await;
-    check_book(
-        change,
-        present.context(
-            "this run changed nothing, as the member has not proven that the account has no book",
-        )?,
-    )
 }
 
 async fn present_record(
@@ -326,18 +346,23 @@ pub fn is_body_of(body: &Body, change: Rekey, head: HeadId, rekeys: u32) -> bool
 pub async fn send(
     (client, manifest): (&Client, Manifest),
     (change, rekeys): (Rekey, u32),
-    (transfer, leave_ids): (&Transfer, bool),
+    (link, transfer, leave_ids): (Option<&Transfer>, &Transfer, bool),
     (ledger, patience): (&LedgerArgs, Duration),
 ) -> Result<Account> {
     let (head, deadline) = ((client, &manifest), Instant::now() + patience);
     if change.book.is_some() && !leave_ids {
-        let present = present_record(head, change.account, ledger, deadline).await;
-        check_book(
-            change,
-            present.context(
-                "this run changed nothing, as the member has not proven the account's book",
-            )?,
-        )?;
+        let mut record = present_record(head, change.account, ledger, deadline)
+            .await
+            .context("this run changed nothing, as the member has not proven the account's book")?;
+        if record.book.is_none() && record.rekeys == rekeys {
+            let link = link.context(
+                "this run changed nothing: the account has no book, so a wallet could give it one \
+                 while this is on its way, and its ids would stay there. Prepare the change again, \
+                 or add --leave-ids if no other wallet has the account",
+            )?;
+            record = bind(head, (change.account, link), ledger, deadline).await?;
+        }
+        check_book(change, record)?;
     }
     let is_saved = is_saved(head, transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.
@@ -396,12 +421,7 @@ pub async fn is_saved(
     match client.deliver(&encode(transfer), deadline).await? {
         Answer::Saved { .. } => {}
         Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => return Ok(false),
-        Answer::Rejected(Rejection::Settled) => {
-            bail!(
-                "the head has settled, and the main ledger pays what was left to the account's owner. \
-                 To revoke the key there, use --only ledger"
-            )
-        }
+        Answer::Rejected(Rejection::Settled) => bail!(SETTLED),
         answer @ Answer::Rejected(_) => bail!("the key is not changed: {}", explain(answer)),
         answer => bail!("{}. {again}", explain(answer)),
     }

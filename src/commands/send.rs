@@ -66,7 +66,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         | (Purpose::Rekey { revocation: Some(it), .. }, Some(Half::Ledger)) => {
             super::block_on(signed(it).run(&args.ledger, timeout, out))
         }
-        (Purpose::Rekey { rekey, rekeys, transfer, revocation }, None | Some(Half::Head)) => {
+        (Purpose::Rekey { rekey, rekeys, link, transfer, revocation }, None | Some(Half::Head)) => {
             let client = args.node.client()?;
             let in_head = naming_stalls(&client, out, async {
                 let (first, client) =
@@ -82,7 +82,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                         rekey::send(
                             head,
                             (rekey, rekeys),
-                            (transfer, args.leave_ids),
+                            (link, transfer, args.leave_ids),
                             (&args.ledger, patience),
                         )
                         .await?,

@@ -29,11 +29,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if !matches!(prepared.purpose()?, Purpose::Deposit { .. }) {
         ensure!(from.owner == key.public(), "{name} is not the account's owner key");
     }
-    let (effect, first_venue) = describe(&prepared, key.public())?;
-    // Only a revocation can come second.
-    for (transfer, venue) in prepared.transfers.iter_mut().zip([first_venue, Venue::MainLedger]) {
+    let (effect, venue) = describe(&prepared, key.public())?;
+    let revocation = prepared.revocation().map(|it| it.transfer.id());
+    for transfer in &mut prepared.transfers {
         add_witness(transfer, &key);
-        check_shape(transfer, venue)?;
+        let is_revocation = Some(transfer.id()) == revocation;
+        check_shape(transfer, if is_revocation { Venue::MainLedger } else { venue })?;
     }
     if !args.yes {
         ensure!(out.is_confirmed(&effect, "sign")?, "not confirmed: nothing was signed");
@@ -62,7 +63,7 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
     };
     match prepared.purpose()? {
         Purpose::Revocation(revocation) => Ok((revokes(revocation), Venue::MainLedger)),
-        Purpose::Rekey { rekey: Rekey { account, key, book }, revocation, .. } => {
+        Purpose::Rekey { rekey: Rekey { account, key, book }, link, revocation, .. } => {
             let mut text = format!("in the head {}, give {account}\n", fingerprint(prepared.head));
             match key {
                 Some(key) => write!(
@@ -74,6 +75,9 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             }
             if let Some(book) = book {
                 write!(text, "\nkeep its ids in the book of {}", keys(book))?;
+            }
+            if link.is_some() {
+                text += "\nbefore that, give it a book of its own, unless it has one by then";
             }
             if let Some(revocation) = revocation {
                 write!(text, "\n{}", revokes(revocation))?;

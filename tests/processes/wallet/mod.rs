@@ -4,6 +4,7 @@ mod agreement;
 pub mod api;
 mod balancers;
 mod batches;
+mod book_changes;
 mod customers;
 mod dead_streams;
 mod deposits;
