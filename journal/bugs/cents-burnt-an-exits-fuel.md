@@ -8,19 +8,26 @@
 
 **First fix.** Only a gain in the coin needs no turn. One in another asset took the source's two turns, and two more near the window's end. So cents still cost four contests.
 
-**Fix.** A gain is *small* if it is under one whole unit and no more base units than the fee, or under the asset's least deposit. A source's small gains get two contests in all.
-The guess can be wrong, as for half a bar of gold, so it must never drop a gain. In a head with assets those two turns are therefore mid-window and the last, 4 blocks before the end. A wrong guess costs only the margin against a rollback of those blocks.
-Other gains keep their four turns, which small ones cannot use up. A node made the same mistake in its last 13 blocks, and goes by the same measure now.
+**Second fix, undone.** Gains that looked *small* got two contests, at mid-window and 4 blocks before the end. But half a bar of gold looks small too, and [one rollback could then erase it](a-rollback-erased-a-small-gain.md).
+
+**Fix.** A gain in another asset, of any size, has three turns: mid-window, and 15 and 4 blocks before the end. The turn "at any time" is gone, as mid-window is just as safe under the assumptions. That took a cheap asset's whole units from four contests to three.
 
 Turns had been given only after all sources had answered, so one that hung could make another miss the last. They now come with each block.
 
-**What no rule can do.** A certificate is safe from floods with rollbacks only if it is offered by mid-window, safe from one rollback only by 15 blocks before the end, and of any use only before the end.
-So a source that rises before each of these needs three contests, if its gains are real. One yen and one bar of gold are the same bytes, and only the members can tell them apart, by the asset's least deposit. Gains that are not small by these measures can still cost four.
+**Why no rule can do with two.** A certificate is safe from floods with rollbacks only if it is offered by mid-window, safe from one rollback only about 15 blocks before the end, and of any use only before the end.
+Take an honest source that rises once before each of these moments, and after the one before. At each, `exit` cannot know whether more will come, so to skip a contest is to risk that gain. Real gains thus need three contests.
+A liar can show the very same bytes: one yen and one bar of gold differ only in a price, which neither the manifest nor the ledger has. So it gets three as well.
 
-**Options not taken.** Two early turns for all would lose an honest source's third gain. Comparing only base units with the fee takes a bar of gold for a trifle. A share of the head's holdings does that to a fortune in a large head.
+**Options not taken.**
 
-**Cost.** In a head with assets, a source's first small gain waits until mid-window, and its second until 4 blocks are left.
+- *Two turns for all.* Whichever is dropped, an honest source's gain is lost in the case that the turn was for.
+- *A guess at the price.* Base units against the fee take a bar of gold for a trifle. A share of the head's holdings does that to a fortune in a large head. The least deposit is a bound on spam, and may be far over a fee.
+- *Distrust of a source that has risen twice.* An honest node that catches up does that too.
+- *A price that the operator gives.* It would work, but is a new option, and mends nothing for those who leave it out.
 
-**Tests.** `cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid`, on processes, and `worthless_gains_in_another_asset_cost_two_contests_at_most`.
+**Cost.** A source's first gain in another asset waits until mid-window. An `exit` that is interrupted before then must find it at the source again.
 
-**Still open.** Whole units of a cheap asset are not small, so they cost four contests. `whole_units_of_a_cheap_asset_cost_two_contests_at_most` shows that on the rule for turns, and is expected to fail.
+**Tests.** `cents_that_are_shown_one_by_one_outlast_the_deepest_rollback_and_cost_three_contests`, on processes, and `gains_in_another_asset_that_are_shown_one_by_one_cost_three_contests`.
+
+**Still open.** A liar costs one contest more than it does with the coin. Three tests ask for two, and are expected to fail: `cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid`,
+`worthless_gains_in_another_asset_cost_two_contests_at_most` and `whole_units_of_a_cheap_asset_cost_two_contests_at_most`.

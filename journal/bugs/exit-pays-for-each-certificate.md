@@ -6,7 +6,7 @@
 
 **Cause.** Whatever `--ask-node` showed counted as the member's own, which is contested with at once.
 
-**Fix.** Each source is heeded once at any time, and once more in the window's second half. The nodes' rule, a few turns for all that others show, would make an honest source wait for a turn that a liar had used up.
+**Fix.** Each source is heeded twice: at first at any time and in the window's second half, and [now](a-rollback-erased-a-small-gain.md) at mid-window and 15 blocks before the end. The nodes' rule, a few turns for all that others show, would make an honest source wait for a turn that a liar had used up.
 
 The first version limited the *asking*, and so caused a loss, which another model tester showed: an honest node rose twice, and was switched off before its second turn.
 Sources are now always asked, and what they show is kept for their turn. One that gains more than the fee needs no turn

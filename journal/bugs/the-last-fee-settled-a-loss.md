@@ -6,7 +6,7 @@
 
 **Cause.** Only the first contest with a member's own certificate could take the last fee. But `Settle` has no deadline, and anyone can pay for it.
 
-**Fix.** From 14 blocks before the end, so can any contest whose gain is [not small](cents-burnt-an-exits-fuel.md). A watchtower does not know its member, and goes by any member's gain.
+**Fix.** From 14 blocks before the end, so can any contest that gains more coin than the fee, or [any of another asset](a-rollback-erased-a-small-gain.md). A watchtower does not know its member, and goes by any member's gain.
 
 **Option not taken.** Spending it at once would waste it if a better certificate follows.
 

@@ -22,7 +22,7 @@
 | Certificates are compared by rank | Former keys' numbers count for nothing | `a_high_number_of_former_keys_on_a_new_disk_does_not_keep_a_member_from_contesting` |
 | A kit of a later manifest waits for the ledger to show that | No true one exists before | `a_kit_of_a_later_edition_counts_once_the_ledger_shows_its_manifest`, `a_made_up_edition_in_its_folder_disarms_no_watchtower` |
 | `exit` looks its key up on the ledger | It asks no peer | `a_joiner_exits_with_a_kit_from_before_it_joined_whatever_number_that_has`, `an_exit_waits_for_a_ledger_that_is_down_at_its_start` |
-| A source's gains in other assets have four turns | Each source has its own | `gains_in_another_asset_that_are_shown_one_by_one_cost_four_contests` |
+| A source's gains in other assets have three turns | Each source has its own | `gains_in_another_asset_that_are_shown_one_by_one_cost_three_contests` |
 | `close` does nothing with too little fuel | Only the key's owner can spend that | `an_order_with_no_fuel_is_kept_across_a_restart_and_carried_out_once_it_has_some` |
 | The ledger refuses a revoked key, and takes revocations for free | Only an owner revokes, and in room that nobody has paid for | `only_the_owner_revokes_and_only_on_the_ledger_that_it_signed_for`, `free_revocations_take_little_room_and_none_from_a_paying_bid`, `a_revocation_cannot_take_back_a_queued_contest` |
 

@@ -5,8 +5,10 @@ use crate::{Asset, Header, Manifest, PublicKey};
 /// Fees are in the coin, and nothing prices another asset in that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Gain {
-    /// Nothing, or what looks like a trifle. In a precious asset it is none, so it may wait for a
-    /// window's last turn, but must not be dropped.
+    /// No more coin than the fee, if any, and nothing else.
+    UnderFee,
+    /// Of another asset, and it looks like a trifle. In a precious asset it is none, so it may wait
+    /// only for as long as that is safe.
     Small,
     /// Of another asset: a whole unit, or more base units than the fee, and at least the least deposit.
     Unpriced,
@@ -26,6 +28,7 @@ impl Manifest {
             let is_over_fee = amount > fee.into();
             match self.assets.iter().find(|it| it.unit.asset == asset) {
                 None if asset.is_coin() && is_over_fee => Gain::OverFee,
+                _ if asset.is_coin() || amount == 0 => Gain::UnderFee,
                 Some(it) if amount < it.min_deposit.into() => Gain::Small,
                 Some(it) if is_over_fee || amount >= 10u128.pow(it.unit.decimals.into()) => {
                     Gain::Unpriced
@@ -33,6 +36,6 @@ impl Manifest {
                 _ => Gain::Small,
             }
         };
-        after.iter().map(gain).max().unwrap_or(Gain::Small)
+        after.iter().map(gain).max().unwrap_or(Gain::UnderFee)
     }
 }

@@ -3,6 +3,7 @@
 //! They always bid the dispute fee. That outbids any cheaper flood, a dearer one stops the window's
 //! clock, and honest duplicates lose in the queue without paying.
 
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
     Certificate, FuelEntry, Gain, HeadOnLedger, HeadView, Header, Manifest, Operation, Phase, Rank,
     UNBROKEN_RUN_BLOCKS,
@@ -18,7 +19,9 @@ use crate::offering::{Job, Offering};
 const SHOWN_TURNS: usize = 3;
 /// The last turn leaves a block to spare.
 const LAST_TURN_BLOCKS: u64 = 3;
-/// The latest turn that outlasts any one rollback.
+/// With this many left, the longest replacement still leaves a block to contest in again.
+const IN_TIME_BLOCKS: u64 = FINALITY_BLOCKS + 2;
+/// The turn that outlasts any one rollback, with blocks to spare.
 const SAFE_TURN_BLOCKS: u64 = UNBROKEN_RUN_BLOCKS + 1;
 /// A contest between turns needs its own fee, the last turn's, and one for pages.
 const FEES_BETWEEN_TURNS: u64 = 3;
@@ -40,6 +43,8 @@ pub(crate) struct Disputes {
     own: FirstContest,
     /// With ones that others first showed after the close: one for each turn.
     shown: [FirstContest; SHOWN_TURNS],
+    /// The highest rank that was known in time, and is worth a fee. It needs no turn of its own.
+    gain_in_time: Option<Rank>,
 }
 
 impl Disputes {
@@ -78,10 +83,13 @@ impl Disputes {
         };
         let certificate = higher?;
         let headers = [&on_ledger.certificate.header, &certificate.header];
+        let is_gain = may_be_worth_a_fee(headers, context, offering);
+        if is_gain && blocks_left >= IN_TIME_BLOCKS {
+            self.gain_in_time = Some(certificate.rank());
+        }
         // The last fee waits for as long as is safe, as more fuel or a better certificate may come.
-        let can_spare = can_spare
-            || (blocks_left <= SAFE_TURN_BLOCKS
-                && is_worth_the_last_fee(headers, context, offering));
+        // But `Settle` has no deadline, and anyone can pay for it, while a gain is lost for good.
+        let can_spare = can_spare || (blocks_left <= SAFE_TURN_BLOCKS && is_gain);
         let (first, is_due) = if knows.own.is_some_and(|own| on_ledger.accepts(own)) {
             // Whoever has only one fee left had better save the money than hasten its theft.
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
@@ -96,8 +104,9 @@ impl Disputes {
             let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger));
             let Some(turn) = turn.filter(|&turn| is_time[turn]) else {
                 // From here on, each block of waiting lets a shallower rollback erase the contest.
-                let is_due =
-                    blocks_left < SAFE_TURN_BLOCKS && pays_for_itself(headers, context, offering);
+                let is_owed = can_spare && self.gain_in_time > Some(on_ledger.certificate.rank());
+                let is_due = blocks_left < SAFE_TURN_BLOCKS
+                    && (is_owed || pays_for_itself(headers, context, offering));
                 return is_due.then(|| Operation::Contest { certificate: certificate.clone() });
             };
             (&mut self.shown[turn], can_spare)
@@ -122,12 +131,12 @@ fn pays_for_itself(headers: [&Header; 2], context: &Context, offering: &Offering
         && offering.can_spare(Job::Dispute, &context.fuel, fees)
 }
 
-/// `Settle` has no deadline, and anyone can pay for it. What a contest would gain is lost for good.
-fn is_worth_the_last_fee(headers: [&Header; 2], context: &Context, offering: &Offering) -> bool {
+/// A watchtower goes by any member's gain.
+fn may_be_worth_a_fee(headers: [&Header; 2], context: &Context, offering: &Offering) -> bool {
     let (manifest, fee) = (context.manifest, context.fees.dispute_fee);
     let members = manifest.at(headers[1].edition()).members.iter();
     let anyones = || members.map(|it| manifest.gain(&it.keys.funds, headers, fee)).max();
-    own_gain(headers, context, offering).or_else(anyones) > Some(Gain::Small)
+    own_gain(headers, context, offering).or_else(anyones) > Some(Gain::UnderFee)
 }
 
 /// If it is enough, each dispute that remains can be built: one may spend every entry of the view.

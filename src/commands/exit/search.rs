@@ -15,7 +15,7 @@ use headwater_tower::{Best, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
-use super::turns::{Moment, Turns};
+use super::turns::Turns;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -145,7 +145,8 @@ impl Search {
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
             let manifest = known.get();
-            let (terms, has_assets) = (manifest.terms, !manifest.assets.is_empty());
+            let terms = manifest.terms;
+            source.turns.update(|turns| turns.at(blocks_left));
             let gain = match shown.header.last {
                 // It settles the head at once, with no contest.
                 true => Gain::OverFee,
@@ -153,8 +154,7 @@ impl Search {
                     manifest.gain(&member, [&self.best().header, &shown.header], terms.dispute_fee)
                 }
             };
-            if let Some(turns) =
-                source.turns.get().take(gain, Moment { terms, blocks_left, has_assets })
+            if let Some(turns) = source.turns.get().take(gain, &terms, blocks_left)
                 && self.found.consider(shown).unwrap_or(false)
             {
                 source.turns.set(turns);

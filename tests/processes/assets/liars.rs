@@ -7,8 +7,9 @@ use axum::extract::{Path, RawQuery};
 use axum::routing::get;
 use axum::{Json, Router};
 use headwater_devnet::wait_for;
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Output, SecretKey};
-use headwater_ledger_net::BY_HAND_BLOCK_MS;
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Rollback};
 
 use super::*;
 
@@ -20,7 +21,18 @@ async fn serve(routes: Router) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cents_that_are_shown_one_by_one_outlast_the_deepest_rollback_and_cost_three_contests() {
+    assert_eq!(contests_for_cents().await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: cents cost three contests")]
 async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
+    assert_eq!(contests_for_cents().await, 2, "known issue: cents cost three contests");
+}
+
+/// A source shows one more cent before each turn, and a rollback erases the contest of the second.
+async fn contests_for_cents() -> u128 {
     let market @ Market { net, folder, .. } = &Market::new().await;
     let (client, mut kits) = (net.client(member(1)).unwrap(), Vec::new());
     for _ in 0..5 {
@@ -67,7 +79,7 @@ async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
     };
     mine_a_dispute(0).await;
     let window = net.plan().spec.terms.window_blocks;
-    for (kit, blocks_left) in [(1, window), (2, window / 2), (3, 15), (4, 4)] {
+    for (kit, blocks_left) in [(1, window), (2, window / 2), (3, 15), (4, 3)] {
         shown.store(kit, SeqCst);
         let seen_at = asked.load(SeqCst) + 2;
         let is_seen = || async {
@@ -76,11 +88,20 @@ async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
         };
         wait_for(Some(&exit), is_seen).await.unwrap();
         admin.mine(head().await.blocks_left.unwrap() - blocks_left).await.unwrap();
-        if kit % 2 == 0 {
+        if kit > 1 {
+            mine_a_dispute(kit).await;
+        }
+        if kit == 3 {
+            admin.mine(FINALITY_BLOCKS - 1).await.unwrap();
+            let mut rollback = Rollback::new(FINALITY_BLOCKS, Erased::Drop);
+            rollback.fork.push(Vec::new());
+            admin.roll_back(rollback).await.unwrap();
+            assert_eq!(head().await.certificate.number(), numbers[2]);
             mine_a_dispute(kit).await;
         }
     }
-    assert_eq!((fees().await - before) / u128::from(net.plan().spec.terms.dispute_fee), 1 + 2);
+    // One fee was for the close.
+    (fees().await - before) / u128::from(net.plan().spec.terms.dispute_fee) - 1
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ mod amendments;
 mod disputes;
 mod fuel;
 mod funding;
+mod late_gains;
 mod rivals;
 mod scale;
 mod world;

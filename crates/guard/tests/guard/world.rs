@@ -12,6 +12,7 @@ use headwater_ledger::{Block, Config, Erased, Ledger, Rollback};
 
 pub const WINDOW: u64 = headwater_format::limits::MIN_WINDOW_BLOCKS;
 pub const STAKE: u64 = 1_000_000_000;
+pub const EUR: Asset = Asset(1);
 
 pub struct Member {
     pub guard: Guard,
@@ -104,7 +105,9 @@ impl Head {
         for event in view.events {
             match event.kind {
                 EventKind::Announced { .. } | EventKind::Turned { .. } => {}
-                EventKind::Absorbed { entries, .. } => self.script.credit(0, entries[0].amount),
+                EventKind::Absorbed { entries, .. } => {
+                    self.script.credit_in(0, (entries[0].asset, entries[0].amount))
+                }
                 EventKind::WithdrawalsPaid { count } => {
                     let still_unpaid = (self.script.header.withdrawals.count - count) as usize;
                     self.script.unpaid.drain(..self.script.unpaid.len() - still_unpaid);
@@ -128,10 +131,15 @@ pub struct World {
 impl World {
     /// Heads of these sizes, not yet opened, whose members each have `fuel`.
     pub fn unopened(sizes: &[usize], fuel: &[u64]) -> Self {
+        Self::of(sizes, fuel, |script, _| script)
+    }
+
+    fn of(sizes: &[usize], fuel: &[u64], edit: impl Fn(TestHead, &mut Ledger) -> TestHead) -> Self {
         let ledger = testkit::ledger(Config::default());
         let mut world = Self { ledger, heads: Vec::new(), offers_sent: 0 };
         for (seed, &size) in (0..).zip(sizes) {
             let script = TestHead::new(LEDGER_ID, seed, size, testkit::terms());
+            let script = edit(script, &mut world.ledger);
             let members = (script.members.iter())
                 .map(|keys| world.member(&script, keys.fuel.clone(), Some(keys.head.clone()), fuel))
                 .collect();
@@ -157,6 +165,19 @@ impl World {
             world.deposit(head, STAKE, 60);
         }
         world.run_until(30, |world| world.heads.iter().all(|head| head.best.header.held() > 0));
+        world
+    }
+
+    /// An open head of two, in which member 0 owns [`STAKE`] of [`EUR`].
+    pub fn with_euros() -> Self {
+        let fuel = fuel_plan(&testkit::terms());
+        let mut world = Self::of(&[2], &fuel, |script, ledger| script.with_assets(ledger, 1));
+        let mut operation = world.heads[0].script.deposit(0, STAKE, 60);
+        if let Operation::Deposit(deposit) = &mut operation {
+            deposit.entries[0].asset = EUR;
+        }
+        world.post(&testkit::key("depositor", 0), 1, operation);
+        world.run_until(30, |world| world.heads[0].best.header.deposits.count > 0);
         world
     }
 

@@ -1,0 +1,94 @@
+//! Gains in another asset that look like trifles, and are shown during the window.
+
+use headwater_format::Phase;
+use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_guard::Guard;
+use headwater_ledger::{Erased, Rollback};
+
+use crate::world::{EUR, WINDOW, World};
+
+/// Member 1's node or watchtower is alone, and the window has just begun.
+fn closed(is_tower: bool) -> World {
+    let mut world = World::with_euros();
+    let head = &mut world.heads[0];
+    head.leave_only(1);
+    let (member, best) = (&mut head.members[1], head.best.clone());
+    member.own = Some(best.clone());
+    if is_tower {
+        member.guard = Guard::new(head.script.manifest.clone(), member.fuel.clone(), None);
+    }
+    world.close_stale(0, best);
+    world.ledger.mine();
+    world
+}
+
+fn show_a_cent(world: &mut World) {
+    world.heads[0].script.edit(EUR, |totals| {
+        totals.member_totals[0] -= 1;
+        totals.member_totals[1] += 1;
+    });
+    world.heads[0].certify();
+}
+
+fn blocks_left(world: &World) -> u64 {
+    match world.phase(0) {
+        Some(Phase::Closed { blocks_left, .. }) => blocks_left,
+        _ => 0,
+    }
+}
+
+/// The replacement is a block longer, and has no contest.
+fn roll_back(world: &mut World, depth: u64) {
+    let mut rollback = Rollback::new(depth, Erased::Drop);
+    rollback.fork.push(Vec::new());
+    world.ledger.roll_back(&rollback).unwrap();
+}
+
+/// A cent is shown in each block, the last with `last_at` blocks left.
+fn drip_until(is_tower: bool, last_at: u64) -> World {
+    let mut world = closed(is_tower);
+    while blocks_left(&world) >= last_at {
+        show_a_cent(&mut world);
+        world.step();
+    }
+    world
+}
+
+#[test]
+fn a_cent_that_is_known_in_time_outlasts_any_rollback() {
+    for (is_tower, last_at) in [12, 13, 14, 15].into_iter().flat_map(|it| [(false, it), (true, it)])
+    {
+        for blocks_later in 0..last_at + FINALITY_BLOCKS {
+            let mut world = drip_until(is_tower, last_at);
+            world.run(blocks_later);
+            roll_back(&mut world, FINALITY_BLOCKS);
+            world.run_until(WINDOW, World::are_all_settled);
+            world.assert_all_paid_by_best();
+        }
+    }
+}
+
+#[test]
+fn its_contest_is_made_again_at_once_and_so_outlasts_the_next_rollback_too() {
+    for is_tower in [false, true] {
+        let mut world = drip_until(is_tower, 13);
+        roll_back(&mut world, 1);
+        world.run(FINALITY_BLOCKS + 2);
+        roll_back(&mut world, FINALITY_BLOCKS);
+        world.run_until(WINDOW, World::are_all_settled);
+        world.assert_all_paid_by_best();
+    }
+}
+
+#[test]
+fn cents_that_come_too_late_for_that_wait_for_the_last_turn() {
+    for is_tower in [false, true] {
+        let mut world = closed(is_tower);
+        let has_contest = |_: &u64| {
+            show_a_cent(&mut world);
+            !world.step().transactions.is_empty()
+        };
+        let contests = Vec::from_iter((1..=WINDOW).rev().filter(has_contest));
+        assert_eq!(contests, [WINDOW / 2, 14, 13, 12, 3]);
+    }
+}
