@@ -1,15 +1,21 @@
 # After a move, a new sub-account's feed begins with a false gap
 
-**Open.** Nothing is lost, but it teaches programs to follow `resume_from` blindly. No fix has been tried.
-
 **Found by** a model tester, on real processes.
 
 **How it showed.** A firm read each customer's feed to its end with `sub=N`, and moved. The feed of a customer who was first opened in the new head answered 410 `pruned`.
 
 **Cause.** `Backlog::has_reader` in `crates/wallet/src/readers/backlog.rs` takes a reader for behind unless it finished that feed in the old head. It does not know which sub-accounts that head had.
 
-**Fix to try.** Keep in `Backlog` the sub-accounts that may have had income in the old head, and report no gap for others. A sub-account can be paid before it is opened, so the set needs the old head's balances as well as the journals' lists. Where it is unknown, keep the 410.
+**Fix.** `Backlog` keeps the sub-accounts that may have had income (`init/old_customers.rs`): those that a given journal had opened, that had a balance, or that the book shows paying. Others get no gap.
+Only a move sees the balances, so it notes them in the old journals, where a standby's `wallet init` finds them. With no balances, no whole journal or a lone archive, every feed keeps its 410.
 
-**A lead, seen once.** A token that gets 410 for `sub=all` gets none if it widens a cursor and follows that 409's `resume_from` (`wants_all` in `routes/lists.rs`). It has no test.
+| Option | Verdict |
+|---|---|
+| Only the journals' lists | A sub-account can be paid before it is opened, or be open only in a copy that is not given. |
+| The old head's history | Exact, but a data folder need not have it. |
 
-**Test.** `a_sub_account_that_is_opened_after_a_move_has_no_gap`, expected to fail.
+One case differs from the exact answer: a sub-account that no given journal had opened, and that a command emptied with no id. It gets no gap.
+
+**Cost.** One more pass over the old journal's records, and 4 bytes for each old sub-account.
+
+**Tests.** `a_sub_account_that_is_opened_after_a_move_has_no_gap` and `a_sub_account_that_had_money_has_a_gap_though_no_given_journal_had_opened_it`.

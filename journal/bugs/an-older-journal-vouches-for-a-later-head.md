@@ -16,7 +16,7 @@ The same mistake had three more sites:
 |---|---|---|
 | `last_keys` | It read only the archive of the journal's head, so a key that the later head had replaced was good again. | A key is replaced if any archive shows that. |
 | `unused` | An account with no book in one archive needed no `--credited` for any other. | That is noted for each head. |
-| `lacking_in` | A later head's archive stood for an account's ids from before the journal's head. | Only a head that the journal followed does. Found by reading, and it has no test. |
+| `lacking_in` | A later head's archive stood for an account's ids from before the journal's head. | Only a head that the journal followed does. |
 
 `possible_pockets` also goes by the journals' head, and is right so: it serves only their checks, and a lone archive needs `--credited` wherever the account had a book.
 

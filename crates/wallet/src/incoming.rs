@@ -196,15 +196,27 @@ impl<'a> Feed<'a> {
         self.sealing.close(format!("{plain}{}", self.asked()), &hidden)
     }
 
-    pub fn places_in(&self, cursor: &str) -> Result<Places, ApiError> {
+    /// With whether the reader now asks for this feed from its very beginning. One that names a place
+    /// chooses to skip what came before it, but a cursor of another feed shows no such choice for this one.
+    pub fn places_in(&self, cursor: &str, is_behind: bool) -> Result<(Places, bool), ApiError> {
         let (plain, has_had_all) = self.asked().take_off(sealed::split(cursor).0)?;
         let mut places = Places::read(plain, self.service.core.members.head)?;
         let opened = self.sealing.open(cursor, places.all_mut());
         opened.map_err(|error| error.resuming_from(self.cursor(&places)))?;
+        let is_first = |place| place <= Cursor::start_of(1);
         if !has_had_all && places.furthest() > places.start() {
-            return Err(Asked::read_again(self.cursor(&Places::new(places.start(), []))));
+            return Err(match is_behind && is_first(places.start()) {
+                // That gets the error for what it lacks of the head before.
+                true => Asked::read_again(0),
+                false => Asked::read_again(self.cursor(&Places::new(places.start(), []))),
+            });
         }
-        Ok(places)
+        let own = self.sources.iter().map(|it| it.0).chain(self.left_out.iter().copied());
+        let wants_all = match !has_had_all || places.has_only_others_than(own) {
+            true => is_first(places.start()),
+            false => !places.is_marked && is_first(places.furthest()),
+        };
+        Ok((places, wants_all))
     }
 
     /// Call it before the first `read`.

@@ -5,6 +5,7 @@ mod credited;
 mod departures;
 mod early_spends;
 mod heritage;
+mod old_customers;
 mod revived_keys;
 mod successors;
 
@@ -30,6 +31,7 @@ use crate::verifier::Settlement;
 use crate::{Due, Journal, Node, Setup, Time, keys, learnt, moving, readers};
 pub use adoption::Adoption;
 pub use credited::Pockets;
+pub(crate) use old_customers::Customers;
 
 const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
 
@@ -99,6 +101,7 @@ pub(crate) struct Legacy {
     pub credited: Vec<String>,
     /// Only a move has these.
     pub due: Vec<Due>,
+    funded: Customers,
 }
 
 /// How a wallet service has begun a book.

@@ -98,6 +98,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
     let balances = estate.balances(|it| it.owner == owner);
     let pockets = balances.iter().map(|it| (it.address, it.asset)).collect();
+    let funded = Vec::from_iter(estate.balances(|_| true).iter().map(|it| it.address));
     let mut unaccounted = accounts.clone();
     unaccounted.retain(|it| {
         let is_owed = estate.unfinished.iter().any(|debt| debt.accounts.contains(it));
@@ -105,7 +106,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     });
     let outlook = setup
         .follow(
-            (old_head, &estate.records, &pockets),
+            (old_head, &estate.records, &pockets, &funded),
             (&folders, estate.due_to(setup.addresses().into_values())),
             (&args.credited, &args.unused),
             &unaccounted,

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use super::feeds::{Shop, listed};
 use super::firm::{Firm, Service, dead_url};
 use super::later_heads::firm_with_heads;
+use super::moves::ended;
 use super::next_heads::{NEXT, firm_of_two_heads, settle};
 use crate::support::*;
 
@@ -368,7 +369,6 @@ async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a new sub-account's feed begins with a gap")]
 async fn a_sub_account_that_is_opened_after_a_move_has_no_gap() {
     let (firm, config, _) = firm_of_two_heads().await;
     firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
@@ -382,9 +382,70 @@ async fn a_sub_account_that_is_opened_after_a_move_has_no_gap() {
     assert!(first_page(&next, "?sub=7").await["payments"].is_array());
     next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
     let page = first_page(&next, "?sub=8").await;
-    assert_ne!(
-        page["error"]["code"], "pruned",
-        "known issue: a new sub-account's feed begins with a gap"
-    );
+    assert_ne!(page["error"]["code"], "pruned", "a new sub-account's feed begins with a gap");
     assert!(page["payments"].is_array(), "{page}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sub_account_that_had_money_has_a_gap_though_no_given_journal_had_opened_it() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
+    other.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
+    for number in [7, 8] {
+        firm.net.pay(member(1), Output::new(250, firm.account.sub_account(number))).await.unwrap();
+    }
+    let mut order = other.order("all-of-it", 250);
+    order["sub"] = json!(8);
+    assert_eq!(ended(&other, "/v1/payments", order).await["status"], "saved");
+    other.process.stop().await.unwrap();
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    let blind = firm.serve("blind", &config, |home| _ = run(home, INIT)).await;
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    let standby = firm.serve("standby", &config, |home| _ = run(home, INIT)).await;
+    for (wallet, with_gaps) in [(&blind, &[7, 8, 9][..]), (&next, &[7, 8]), (&standby, &[7, 8])] {
+        wallet.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8, 9] })).await;
+        for number in [7, 8, 9] {
+            let page = first_page(wallet, &format!("?sub={number}")).await;
+            assert_eq!(page["error"]["code"] == "pruned", with_gaps.contains(&number), "{page}");
+            assert_eq!(page["payments"].is_array(), !with_gaps.contains(&number), "{page}");
+        }
+    }
+}
+
+/// Its reader has had only the account's own coin in the first head. With that reader's cursor in the next.
+async fn narrow_reader() -> (Firm, Service, String) {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    settle(&firm).await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "").await;
+    firm.process.stop().await.unwrap();
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    let page = next.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true);
+    let cursor = text(&page.await["next"]).into();
+    (firm, next, cursor)
+}
+
+async fn assert_one_gap(wallet: &Service, query: &str, from: &str) {
+    let gap = first_page(wallet, &format!("?{query}&from={from}")).await;
+    assert_eq!(gap["error"]["code"], "pruned", "{gap}");
+    let onward = format!("?{query}&from={}", text(&gap["error"]["resume_from"]));
+    assert!(first_page(wallet, &onward).await["payments"].is_array());
+}
+
+#[tokio::test]
+async fn a_widened_cursor_is_not_let_past_a_gap() {
+    let (_firm, wallet, cursor) = narrow_reader().await;
+    for wider in ["sub=all", "all_assets=true"] {
+        let reply = first_page(&wallet, &format!("?{wider}&from={cursor}")).await;
+        assert_eq!(reply["error"]["code"], "conflict", "{reply}");
+        assert_one_gap(&wallet, wider, text(&reply["error"]["resume_from"])).await;
+    }
+}
+
+#[tokio::test]
+async fn another_feeds_cursor_is_not_let_past_a_gap() {
+    let (_firm, wallet, cursor) = narrow_reader().await;
+    assert_one_gap(&wallet, "sub=7", &cursor).await;
 }

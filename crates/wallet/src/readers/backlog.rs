@@ -9,6 +9,7 @@ use headwater_format::Address;
 
 use super::{DONE, Facts, Reader, WEBHOOK};
 use crate::incoming::{Account, Part};
+use crate::init::Customers;
 
 /// Who may lack income of the head before.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -17,13 +18,15 @@ pub struct Backlog {
     accounts: Vec<Address>,
     /// The facts of the readers and receivers that have had all.
     finished: BTreeSet<String>,
+    /// The sub-accounts that may have had income.
+    customers: Customers,
 }
 
 impl Backlog {
     /// Every webhook among the `old` facts must have posted all.
-    pub fn new(accounts: Vec<Address>, Facts(mut old): Facts) -> Self {
+    pub fn new(accounts: Vec<Address>, Facts(mut old): Facts, customers: Customers) -> Self {
         old.retain(|it| it.ends_with(DONE) || it.starts_with(WEBHOOK));
-        Self { accounts, finished: old }
+        Self { accounts, finished: old, customers }
     }
 
     pub fn add(&mut self, account: Address) {
@@ -47,7 +50,13 @@ impl Backlog {
                 self.finished.contains(&(Reader { account, part, asset, ..*reader }.name() + DONE))
             })
         };
-        self.has(account) && !addresses(account).any(has_finished)
+        let had_none = |account| match (reader.part, self.customers.get(&account)) {
+            (Part::SubAccount(number), Some(old)) => !old.contains(&number),
+            _ => false,
+        };
+        self.has(account)
+            && !addresses(account).any(has_finished)
+            && !addresses(account).all(had_none)
     }
 
     pub fn has_receiver(&self, account: &Account, receiver: &str) -> bool {

@@ -162,20 +162,18 @@ async fn list_incoming(
     }
     let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     let feed = feed.for_caller(grant.as_ref().into(), service.sealing(&grant, name));
-    let mut places = match query.from.as_deref() {
-        None => Places::new(Cursor::default(), []),
+    let is_behind = |it| service.backlog.has_reader(&service.accounts[name], it);
+    let is_behind = reader.as_ref().is_some_and(is_behind);
+    let (mut places, wants_all) = match query.from.as_deref() {
+        None => (Places::new(Cursor::default(), []), true),
         Some(FROM_NOW) => {
             let now = members.newest_saved().await.map_err(no_feed)?;
-            Places::new(Cursor::start_of(now + 1), [])
+            (Places::new(Cursor::start_of(now + 1), []), false)
         }
-        Some(cursor) => feed.places_in(cursor)?,
+        Some(cursor) => feed.places_in(cursor, is_behind)?,
     };
     feed.meet(&mut places);
-    // A reader that names a place chooses to skip what came before it.
-    let wants_all =
-        query.from.is_none() || (!places.is_marked && places.furthest() <= Cursor::start_of(1));
-    let is_behind = |it| service.backlog.has_reader(&service.accounts[name], it);
-    let gap = (wants_all && reader.as_ref().is_some_and(is_behind)).then(|| feed.cursor(&places));
+    let gap = (wants_all && is_behind).then(|| feed.cursor(&places));
     let wait = if gap.is_some() { Duration::ZERO } else { wait };
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,
