@@ -8,12 +8,12 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 |---|---|---|---|---|
 | A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `saved` | It is true in both, as the payee has that money. The wallet lacks the id's history. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
-| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped`, or `saved` for the very order | As for the two above. |
+| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` for a look, or `saved` for the very order | As for the two above. |
 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
 
 Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
-The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, and none shown that ties the two books.
+The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account. It allows `stopped` only for a request with no order.
 
 A fourth excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
 
@@ -24,7 +24,19 @@ A caller who was told `cancelled` can thus read `saved` at another journal. So t
 We weighed letting the oldest ending of the firm's always stand, which would end the third case. But suppose that an id fails at one account, a command pays it from another, and the books are joined.
 Once their first links are pruned, a new journal would call that paid id `failed`, with no thief at all, and its caller would pay again. Today's answer loses nobody money.
 
-One thing could tell those pasts apart: whether the old book was closed before the payment. History has that `Rekey`, but a wallet has no question for it. We have not tried that.
+## Two books that were joined
+
+Book A ends an id unpaid, book B later pays it, and A is closed. The thief may have been in either book, with a feigned adoption, and both pasts keep every assumption.
+In one the id is `cancelled`, and in the other it is `saved`. The links are the same, so only something from outside can decide.
+
+| Evidence | Verdict |
+|---|---|
+| A resend of another order than the payment's | Used. The unpaid ending is true of that order in both pasts. |
+| The payment spends from A's own account. | Used. A was closed by then, and a wallet that lists A has read it. |
+| The `Rekey` that closed A came before the payment. | Unsound, so we built no question for it. B's wallet goes on paying from its own account until its file lists A. A thief's cancellation in A would then replace that true payment, and its caller would pay again. |
+| The payer was once bound to A. | Used where A's adoption of it is kept. A `Rekey` does not name the book that an account leaves, and a record has only the present one. |
+
+A look has no order, so it gets `stopped`, the only status that is true in both. Disowning the thief's link decides it.
 
 ## Besieged worlds
 

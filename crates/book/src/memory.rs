@@ -6,6 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId, TransferId};
+use headwater_mutants::mutant;
 
 use crate::old::Memos;
 use crate::payouts::{Break, Payouts, Slots};
@@ -62,6 +63,9 @@ pub(crate) struct Memory {
     pub readers: BTreeSet<Fact>,
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub earlier_formers: BTreeSet<(Fact, Address)>,
+    /// It [had ended](Self::has_ended), and then more history turned up.
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub had_ended: bool,
 }
 
 /// Links of a book in this head are gone, between these two snapshots.
@@ -75,6 +79,16 @@ pub(crate) struct Gap {
 impl Memory {
     pub fn new(head: HeadId) -> Self {
         Self { head, ..Self::default() }
+    }
+
+    /// There is more to read, in a head that stays settled if it was.
+    pub fn reopen(&mut self) {
+        self.had_ended |= std::mem::take(&mut self.has_ended);
+    }
+
+    /// Callers may then have been told of failures that no link shows.
+    pub fn knows_settlement(&self) -> bool {
+        self.has_ended || (self.had_ended && !mutant("wallet-forgets-the-settlement-as-it-rereads"))
     }
 }
 

@@ -84,7 +84,7 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         10_014_449, 10_019_116, 20_025_421, 34_135_824, 50_011_032, 50_018_660, 50_037_728,
         51_005_692, 51_033_551, 51_048_761, 51_098_309, 51_225_580, 51_238_613, 51_275_484,
         51_278_288, 51_437_324, 51_709_461, 51_791_441, 51_845_477, 51_946_409, 51_955_429,
-        61_051_320,
+        61_051_320, 62_464_700, 62_494_994,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -180,18 +180,4 @@ caught_by_seeds! {
     tells_undated_endings: "wallet-tells-undated-endings" breaks W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
-}
-
-#[test]
-#[should_panic(expected = "known issue: an id is stopped for no reason")]
-fn an_id_is_stopped_only_for_history_that_can_hold_it() {
-    let verdict = simulate_wallets(62_464_700).verdict;
-    assert!(verdict.is_ok(), "known issue: an id is stopped for no reason: {verdict:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: an ended id is pending again")]
-fn an_ended_id_is_never_pending_again() {
-    let verdict = simulate_wallets(62_494_994).verdict;
-    assert!(verdict.is_ok(), "known issue: an ended id is pending again: {verdict:?}");
 }

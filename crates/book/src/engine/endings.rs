@@ -52,7 +52,11 @@ impl<R: Rows> Engine<R> {
         if !matches!(finding, Finding::NeedsDate(_)) {
             record.id.get_or_insert_with(|| id.into());
         }
-        if claim.binds && !record.is_confirmed {
+        // A failure is final, so it must stay although only a look has been told it.
+        let is_dated_failure = matches!(finding, Finding::Failed(_))
+            && claim.created_at_ms.is_some()
+            && !mutant("wallet-keeps-no-failure-from-a-look");
+        if (claim.binds || is_dated_failure) && !record.is_confirmed {
             if let Finding::Failed(order) = &finding {
                 if let (Some(payment), None) = (record.transfer(), self.cache.failure(key)?) {
                     self.note_second_payment(payment);
@@ -139,7 +143,47 @@ impl<R: Rows> Engine<R> {
 
     /// Also returns the record as it is to be kept.
     fn judge(&self, key: IdHash, record: Record, claim: Claim) -> io::Result<(Record, Finding)> {
-        let mut record = self.first_ending(record);
+        let record = self.first_ending(record);
+        if let Some(unpaid) = claim.order.and_then(|it| self.unpaid_ending_of(it, &record)) {
+            let judged = self.judge_first(key, unpaid, claim)?;
+            // Until then, the payment's own order can still turn up.
+            if judged.0.is_confirmed {
+                return Ok(judged);
+            }
+        }
+        self.judge_first(key, record, claim)
+    }
+
+    /// Of two books that were joined, either may have a thief's ending. If the later one pays another
+    /// order than this, the earlier is true of this order in both cases.
+    fn unpaid_ending_of(&self, order: &Order, payment: &Record) -> Option<Record> {
+        let may_be_paid = payment.rivals.iter().chain([payment]).any(|it| it.pays(order))
+            || self.pays_unlisted_owner(payment);
+        let is_open = payment.is_paid()
+            && !payment.is_confirmed
+            && matches!(payment.origin, Origin::Link { .. });
+        if !is_open || may_be_paid || mutant("wallet-stops-an-order-for-another-payment") {
+            return None;
+        }
+        let earlier = payment.rivals.iter().filter(|it| self.contests(it, payment)).cloned();
+        let first = self.first_ending(earlier.reduce(Record::joined_with)?);
+        if first.is_paid() || first.is_stopped() {
+            return None;
+        }
+        let alone = Record { rivals: Vec::new(), ..payment.clone() };
+        let others = payment.rivals.iter().filter(|it| it.spot != first.spot).cloned();
+        let (id, rivals) = (payment.id.clone(), [alone].into_iter().chain(others).collect());
+        // The payment's own order is then a conflict, and is never called unpaid.
+        let order = first.order.clone().or(Some(order.clone()));
+        Some(Record { id, order, rivals, ..first })
+    }
+
+    fn judge_first(
+        &self,
+        key: IdHash,
+        mut record: Record,
+        claim: Claim,
+    ) -> io::Result<(Record, Finding)> {
         let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
         if let Some(at) = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record))
             && !self.may_follow_failure(key, &record.rivals[at], claim.created_at_ms)?

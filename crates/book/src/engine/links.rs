@@ -98,7 +98,7 @@ impl<R: Rows> Engine<R> {
         (progress.position, progress.turn, progress.is_read) = (position, turn, false);
         (progress.through, progress.is_unfinished) = (position.snapshot.saturating_sub(1), true);
         progress.spot = progress.spot.start();
-        self.memory.has_ended = false;
+        self.memory.reopen();
         self.note_break_in(source);
         let head = self.head();
         self.memory.gaps.retain(|gap| source != Source::Book(Scope { head, account: gap.book }));

@@ -108,7 +108,7 @@ impl<R: Rows> Engine<R> {
     fn rewind_memos(&mut self, source: Source) {
         let progress = self.sources.edit(source);
         (progress.through, progress.is_read, progress.is_unfinished) = (0, false, true);
-        self.memory.has_ended = false;
+        self.memory.reopen();
         progress.memos.rewind();
         self.set_gone(source, None);
     }

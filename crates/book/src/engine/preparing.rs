@@ -52,9 +52,17 @@ impl<R: Rows> Engine<R> {
         match self.preparation.bar {
             Some(bar) if self.stage == Stage::Ready => Standing::Barred(bar),
             _ if self.stands_by && !self.is_settled() => Standing::StandingBy,
+            _ if self.awaits_settlement() => Standing::CatchingUp,
             _ if self.stage == Stage::Ready && self.has_caught_up() => Standing::Current,
             _ => Standing::CatchingUp,
         }
+    }
+
+    /// The journal has seen the head settle, so a member that shows it open lags or lies.
+    fn awaits_settlement(&self) -> bool {
+        self.memory.knows_settlement()
+            && !(self.is_settled() || self.needs_ledger())
+            && !mutant("wallet-forgets-the-settlement")
     }
 
     /// Whether it has read the book and all that it adopts, as they were a moment ago.

@@ -259,8 +259,14 @@ impl<R: Rows> Engine<R> {
         let has_left_it = rival.is_older_than(link)
             && self.was_in_book_of_payer(earlier, link, book)
             && !mutant("wallet-forgets-a-closed-books-stop");
+        // The head lets no link spend from the account of another book that is still open.
+        let payers_book =
+            link.order.as_ref().map(|it| Scope { account: it.from.account(), ..book });
+        let was_closed = payers_book.map(Source::Book) == Some(earlier)
+            && !mutant("wallet-takes-a-closed-book-for-a-strangers");
         is_too_early
             || has_left_it
+            || was_closed
             || (!rival.is_stopped() && (had_book || is_former || !self.is_firms(later)))
     }
 

@@ -126,7 +126,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn is_surely_open(&self, key: IdHash) -> io::Result<bool> {
         let is_taken_up = self.knows_all() && !self.preparation.has_news;
         Ok(!self.may_have_forgotten
-            && !self.memory.has_ended
+            && !self.memory.knows_settlement()
             && !self.memory.told_early.contains(&key)
             && self.knows_account_of(self.open[&key].task.order.as_ref())
             && (is_taken_up || self.cache.record(key)?.is_none()))
@@ -204,7 +204,9 @@ impl<R: Rows> Engine<R> {
         let undated =
             self.undated().filter(|_| task.created_at_ms.is_none() && task.verdict.is_none());
         let must_wait = match self.standing() {
-            Standing::Current => self.needs_ledger() && self.is_command,
+            Standing::Current => {
+                self.needs_ledger() && (self.is_command || self.memory.knows_settlement())
+            }
             Standing::CatchingUp => {
                 let is_unsure =
                     self.may_have_forgotten || self.reader.is_far_behind || self.is_command;
@@ -212,7 +214,7 @@ impl<R: Rows> Engine<R> {
                     || doubt.is_some()
                     || undated.is_some()
                     || is_unsure
-                    || self.memory.has_ended
+                    || self.memory.knows_settlement()
             }
             Standing::StandingBy | Standing::Barred(_) => true,
         };

@@ -27,8 +27,6 @@ pub struct Disk {
     /// What its rows still have of those endings, and of the orders of the head before.
     pub told: BTreeMap<String, Ending>,
     pub inherited: BTreeSet<String>,
-    /// Those of `told` that it has called failed by a settlement, in reply to more than a look.
-    pub failed: BTreeSet<String>,
     /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
@@ -49,7 +47,7 @@ impl Disk {
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let kept = dice.index(self.unsynced.len() + 1);
         if kept < self.unsynced.len() {
-            (self.told, self.failed) = Default::default();
+            self.told.clear();
             self.gaps = self.unsynced_gaps.clone();
         }
         self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
@@ -61,7 +59,6 @@ impl Disk {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
         (self.seal, self.has_believed_copy) = (Some(None), BTreeSet::new());
-        self.failed.clear();
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

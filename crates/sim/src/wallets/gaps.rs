@@ -99,7 +99,12 @@ impl World {
             let links = books.flat_map(|(book, all)| all.iter().map(|it| (*book, it.0, &it.1)));
             let (old, _, ending) =
                 links.clone().filter(|it| ends_it(it.2)).min_by_key(|it| it.2.snapshot)?;
-            let payments = links.clone().filter(|it| it.0 != old && stolen.contains(&it.1));
+            // A payment from the old book's own account shows that book closed.
+            let is_from_old =
+                |it: &SavedLink| it.body.link().is_some_and(|it| it.from.account() == old);
+            let payments = links
+                .clone()
+                .filter(|it| it.0 != old && stolen.contains(&it.1) && !is_from_old(it.2));
             payments.filter(|it| ending.snapshot < it.2.snapshot).find(|(new, _, payment)| {
                 let before = links.clone().filter(|it| it.2.snapshot < payment.snapshot);
                 let is_tie = |book, link: &SavedLink| match note(link) {

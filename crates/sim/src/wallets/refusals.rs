@@ -69,13 +69,7 @@ impl World {
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
-                // A look leaves no failure in the journal beside a thief's payment.
-                let is_unpaid = invoice.loot.is_empty() && invoice.copies.is_empty();
-                let is_sure = |it: &Ending| match it {
-                    Ending::Unpaid(Unpaid::Stopped) => false,
-                    Ending::Unpaid(Unpaid::Settled) => is_unpaid || disk.failed.contains(id),
-                    _ => true,
-                };
+                let is_sure = |it: &Ending| *it != Ending::Unpaid(Unpaid::Stopped);
                 require!(
                     W2,
                     !disk.told.get(id).is_some_and(is_sure),

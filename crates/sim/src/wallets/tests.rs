@@ -7,6 +7,7 @@ mod endings;
 mod firsts;
 mod funds;
 mod gaps;
+mod joins;
 mod listings;
 mod market;
 mod notes;
@@ -14,6 +15,7 @@ mod payouts;
 mod proofs;
 mod reuses;
 mod senders;
+mod settlements;
 mod stops;
 mod thieves;
 mod turns;
@@ -173,6 +175,18 @@ impl World {
         assert!(has_ended(Unpaid::Settled)(&world.pay(teller, id, MAIN)?));
         world.wallets[1].disk.0.borrow_mut().is_narrow = true;
         world.go_to_next_head().map(|()| world)
+    }
+
+    /// The old book adopts nothing of the side account's, so only its place tells against the payment.
+    fn stop_and_pay_in_a_new_book(&mut self, id: &str) -> Verdict {
+        self.start(0, Role::Service, vec![account(MAIN)]);
+        self.wait(2)?;
+        self.invoice(id, 5);
+        self.invoices.all.get_mut(id).unwrap().orders.reverse();
+        self.link_as_thief(self.address(MAIN), Note::Unpaid(IdHash::of(id), Unpaid::Stopped))?;
+        self.wallets[0].engine = None;
+        self.bind_to_one_book(true)?;
+        self.pay_as_ordered(&[owner()], self.address(SIDE), id)
     }
 
     fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {

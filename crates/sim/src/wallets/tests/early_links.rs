@@ -56,18 +56,7 @@ fn a_stop_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
         world.signers.push(account(2));
-        // Its book adopts nothing of the side account's, so only the payment's place tells against it.
-        world.start(0, Role::Service, vec![account(MAIN)]);
-        world.wait(2)?;
-        world.invoice("rent", 5);
-        world.invoices.all.get_mut("rent").unwrap().orders.reverse();
-        world.link_as_thief(
-            world.address(MAIN),
-            Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped),
-        )?;
-        world.wallets[0].engine = None;
-        world.bind_to_one_book(true)?;
-        world.pay_as_ordered(&[owner()], world.address(SIDE), "rent")?;
+        world.stop_and_pay_in_a_new_book("rent")?;
         world.bind_to_one_book(true)?;
         (0..2).try_for_each(|wallet| world.serve(wallet))?;
         world.pay(1, "rent", MAIN)
@@ -110,6 +99,7 @@ fn a_stop_stands_against_a_payment_by_a_thief_who_has_made_the_new_books_adoptio
         let mut world = World::scripted(seed, true)?;
         world.serve(0)?;
         world.invoice("rent", 5);
+        world.invoices.all.get_mut("rent").unwrap().orders.swap(0, seed as usize % 2);
         let [old, new] = [MAIN, SIDE].map(|it| world.address(it));
         world.link_as_thief(old, Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped))?;
         world.wallets[0].engine = None;
@@ -135,11 +125,16 @@ fn an_ending_stands_against_that_thief_although_the_new_book_is_a_new_account() 
             let mut world = World::scripted(seed, true)?;
             world.invoice("rent", 5);
             let side = world.signers.pop().unwrap();
+            if seed % 2 == 1 {
+                // The payer is in the old book, and is not its account.
+                world.signers.push(account(2));
+                world.invoices.all.get_mut("rent").unwrap().orders[0].from = account(2).address;
+            }
             world.serve(0)?;
             world.invoices.all.get_mut("rent").unwrap().is_cancelled = true;
             world.link_as_thief(world.address(MAIN), Note::Unpaid(IdHash::of("rent"), why))?;
             world.wallets[0].engine = None;
-            world.signers.push(side);
+            world.signers.insert(SIDE, side);
             world.bind_to_one_book(true)?;
             let (of, vouches) = (world.scope(world.address(SIDE)), Vouches::ALL);
             world
@@ -439,27 +434,4 @@ fn a_cancellation_that_is_gone_does_not_give_way_to_a_copy() {
         world.pay(1, "rent", MAIN)
     };
     assert!(!is_saved(&story().unwrap()), "known issue: a thief's copy reads saved");
-}
-
-/// So do the books of two wallets that both used the id, and were then joined.
-#[test]
-#[should_panic(expected = "known issue: a thief's copy reads saved")]
-fn a_cancellation_stands_against_a_copy_in_a_new_book_although_the_old_ones_adoptions_are_gone() {
-    let story = || {
-        let mut world = World::scripted(0, true)?;
-        world.serve(0)?;
-        world.lose_history();
-        world.wait(2)?;
-        world.invoice("rent", 5);
-        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
-        world.wallets[0].engine = None;
-        world.bind_to_one_book(true)?;
-        let (of, vouches) = (world.scope(world.address(SIDE)), Vouches::ALL);
-        world.link_as_thief(of.account, Note::Memos { of, heir: None, digest: None, vouches })?;
-        world.pay_as_ordered(&[owner()], of.account, "rent")?;
-        world.serve(1)?;
-        world.pay(1, "rent", MAIN)
-    };
-    let reply = story().unwrap();
-    assert!(!is_saved(&reply), "known issue: a thief's copy reads saved");
 }

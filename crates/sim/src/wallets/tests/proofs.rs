@@ -28,18 +28,7 @@ fn an_archive_that_begins_after_a_books_last_link_does_not_show_that_book_empty(
 fn a_stopped_id_stays_so_when_a_thief_pays_it_in_a_new_book_that_has_adopted_nothing_yet() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
-        // Its book adopts nothing of the side account's, so only the payment's place tells against it.
-        world.start(0, Role::Service, vec![account(MAIN)]);
-        world.wait(2)?;
-        world.invoice("rent", 5);
-        world.invoices.all.get_mut("rent").unwrap().orders.reverse();
-        world.link_as_thief(
-            world.address(MAIN),
-            Note::Unpaid(IdHash::of("rent"), Unpaid::Stopped),
-        )?;
-        world.wallets[0].engine = None;
-        world.bind_to_one_book(true)?;
-        world.pay_as_ordered(&[owner()], world.address(SIDE), "rent")?;
+        world.stop_and_pay_in_a_new_book("rent")?;
         world.serve(0)?;
         world.serve(1)?;
         world.pay(1, "rent", MAIN)
