@@ -11,3 +11,4 @@
 **Cost.** A false date in a `GET` with such a token now lasts, as one in an order does.
 
 **Test.** `a_failure_that_only_a_look_was_told_needs_no_date_again_beside_a_thiefs_payment`, with a mutant.
+On real processes, `a_failure_that_another_journal_told_stands_in_the_next_head` had expected that 410. It now expects the failure, and also that a stranger's look with the old date leaves nothing.

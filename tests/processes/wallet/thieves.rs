@@ -113,11 +113,13 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
     let token = |name| Token::create(&firm.folder.path().join(name)).unwrap();
     let strangers = ["reader", "shop"].map(token);
     let mut next = firm.serve("next", &config, after).await;
-    assert_eq!(look(&next, "rent", before).await, "head_settled");
+    assert_eq!(look(&next, "rent", None).await, "pruned");
     // Neither a date nor an order counts that comes with a token which could not have made the id.
     let (own, now) = (next.token.clone(), Time::now());
     for stranger in strangers {
         next.token = stranger.secret().into();
+        let old = format!("/v1/payments/rent?created_at={}", before.unwrap());
+        next.call(Method::GET, &old, &Value::Null).await;
         let loot = json!({ "id": "rent", "to": firm.net.address(NEXT), "amount": "1" });
         next.call(Method::POST, "/v1/payments", &loot).await;
         for (method, path) in [(Method::GET, "rent"), (Method::POST, "rent/cancel")] {
@@ -129,6 +131,7 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
         assert_eq!(look(&next, id, None).await, "pruned");
         assert_eq!(send_dated(&next, id, None).await["error"]["code"], "pruned");
         assert_eq!(look(&next, id, before).await, "head_settled");
+        assert_eq!(look(&next, id, None).await, "head_settled");
         assert_eq!(send_dated(&next, id, before).await["code"], "head_settled");
         assert_eq!(look(&next, id, None).await, "head_settled");
     }
