@@ -69,6 +69,11 @@ impl Pace {
             self.timed.get_or_insert((newest, now_us));
         }
     }
+
+    /// A follower that is still at an entry takes at least so long, however quick it has been.
+    fn least_us(&self, now_us: u64) -> u64 {
+        self.timed.map_or(0, |(_, since_us)| now_us - since_us).max(self.usual_us)
+    }
 }
 
 #[derive(Default)]
@@ -243,17 +248,24 @@ impl Handover {
         Turn::ForPath(seat)
     }
 
-    /// A disk is slow only beside a follower's: when all are slow, no node can do better.
-    pub fn watch_disk(&mut self, consensus: &Consensus, out: &mut Dispatch) {
+    /// A disk is slow only beside a follower's: when all are slow, no node can do better. If just
+    /// one follower could take over, the other's disk says nothing of what that would gain.
+    pub fn watch_disk(&mut self, consensus: &Consensus, mates: &Mates, out: &mut Dispatch) {
         let (now_us, persisted) = (out.now_us(), consensus.persisted());
-        let acknowledged = Seat::BOTH.into_iter().filter_map(|it| consensus.acknowledged(it)).max();
+        let could_take_over = |it: Health| {
+            Fitness::of(it.trouble) >= Fitness::Slow || mutant("compare-disks-with-any-follower")
+        };
+        let rank =
+            |seat| (mates.health(seat).is_some_and(could_take_over), consensus.acknowledged(seat));
+        let (_, acknowledged) = Seat::BOTH.into_iter().map(rank).max().unwrap_or_default();
         self.pace.watch(consensus.position().index, acknowledged, now_us);
-        let slow_write_us = SLOW_WRITE_US + SLOW_WRITE_PACES * self.pace.usual_us;
-        let slow_disk_us = SLOW_DISK_US + SLOW_DISK_PACES * self.pace.usual_us;
+        let pace_us = self.pace.least_us(now_us);
+        let slow_write_us = SLOW_WRITE_US + SLOW_WRITE_PACES * pace_us;
+        let slow_disk_us = SLOW_DISK_US + SLOW_DISK_PACES * pace_us;
         if let Some((since_us, _)) = self.trailing.take_if(|(_, from)| persisted > *from) {
             let waited_us = now_us - since_us;
             self.lost_us = if waited_us < slow_write_us { 0 } else { self.lost_us + waited_us };
-            if waited_us >= SLUGGISH_WRITE_US + SLUGGISH_WRITE_PACES * self.pace.usual_us {
+            if waited_us >= SLUGGISH_WRITE_US + SLUGGISH_WRITE_PACES * pace_us {
                 let (sum_us, at_us) = self.sluggish;
                 let left_us = sum_us.saturating_sub((now_us - at_us) / 3);
                 self.sluggish = (left_us + waited_us.min(slow_write_us), now_us);

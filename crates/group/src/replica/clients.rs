@@ -192,12 +192,9 @@ impl Replica {
     }
 
     fn reply(&mut self, origin: Origin, ticket: Ticket, reply: Reply) {
-        // The caller may read that node's status next, to see what holds its approval up.
-        if let Some(link) = origin.filter(|_| reply == Reply::Accepted && self.stage.is_leading())
-            && let status = self.member.status()
-            && status.amendment.is_some()
-        {
-            self.out.send(link, Body::Status(Box::new(status)));
+        // The caller may read any node's status next, to see what its order has done.
+        if reply == Reply::Accepted && self.stage.is_leading() && !mutant("tell-an-order-late") {
+            self.send_status();
         }
         match origin {
             Some(link) => self.out.send(link, Body::Reply { ticket, reply }),

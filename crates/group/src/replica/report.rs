@@ -157,9 +157,13 @@ impl Replica {
         let news = Some((self.member.condition(), Seat::BOTH.map(|seat| self.mates.link(seat))));
         if self.reports.told != news || self.out.is_due(self.reports.tell_at_us) {
             (self.reports.told, self.reports.tell_at_us) = (news, self.now.mono_us + STATUS_US);
-            for seat in Seat::BOTH {
-                self.mates.send(seat, Body::Status(Box::new(self.member.status())), &mut self.out);
-            }
+            self.send_status();
+        }
+    }
+
+    pub(super) fn send_status(&mut self) {
+        for seat in Seat::BOTH {
+            self.mates.send(seat, Body::Status(Box::new(self.member.status())), &mut self.out);
         }
     }
 
@@ -208,7 +212,8 @@ impl Replica {
                 condition => condition,
             },
             obstacle: said.obstacle.clone(),
-            amendment: with_leaders_obstacle(own.amendment.clone(), said.amendment.clone()),
+            amendment: with_leaders_approvals(own.amendment.clone(), said.amendment.clone()),
+            peers_proposing_end: said.peers_proposing_end.clone(),
             waiting_for: said.waiting_for.clone(),
             unreachable: said.unreachable.clone(),
             owed: said.owed.clone(),
@@ -248,16 +253,21 @@ impl Replica {
 }
 
 /// Only the node that seals knows what holds an approval up, or that it was taken back too late.
-fn with_leaders_obstacle(
+/// A follower that has restarted does not know who has approved until the next round.
+fn with_leaders_approvals(
     own: Option<AmendmentStatus>,
     said: Option<AmendmentStatus>,
 ) -> Option<AmendmentStatus> {
-    match own {
-        _ if mutant("show-a-followers-own-obstacle") => own,
-        Some(own) => {
-            let obstacle = said.filter(|it| it.manifest == own.manifest).and_then(|it| it.obstacle);
-            Some(AmendmentStatus { obstacle, ..own })
+    let is_approving = |it: &AmendmentStatus| it.step == AmendmentStep::Approving;
+    match (own, said) {
+        (own, _) if mutant("show-a-followers-own-approvals") => own,
+        (None, said) => said.filter(is_approving),
+        (Some(own), Some(said)) if own.manifest == said.manifest => {
+            Some(match is_approving(&own) {
+                true => AmendmentStatus { refuses_transfers: own.refuses_transfers, ..said },
+                false => AmendmentStatus { obstacle: said.obstacle, ..own },
+            })
         }
-        None => said.filter(|it| it.step == AmendmentStep::Approving && it.obstacle.is_some()),
+        (Some(own), _) => Some(AmendmentStatus { obstacle: None, ..own }),
     }
 }

@@ -211,7 +211,7 @@ impl Replica {
                 now_us,
             );
         }
-        self.handover.watch_disk(consensus, &mut self.out);
+        self.handover.watch_disk(consensus, &self.mates, &mut self.out);
         if consensus.is_handing_over() {
             return;
         }

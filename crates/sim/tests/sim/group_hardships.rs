@@ -74,16 +74,18 @@ fn slow_followers_do_not_keep_deposing_a_quick_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: equally slow nodes pass the lead back and forth")]
 fn one_of_two_equally_slow_nodes_keeps_the_lead() {
-    let (mut world, leader, followers) = grouped(setup()).unwrap();
-    followers.into_iter().for_each(|node| set_syncs(&mut world, node, 600_000));
-    world.inject(Fault::LedgerCut { node: leader }).unwrap();
-    let terms = [40, 240].map(|seconds| {
-        keep_busy(&mut world, followers[0], seconds).unwrap();
-        world.status_of(leader).unwrap().group.expect("it is one").term
+    assert_script_catches("compare-disks-with-any-follower", || {
+        let (mut world, leader, followers) = grouped(setup())?;
+        followers.into_iter().for_each(|node| set_syncs(&mut world, node, 600_000));
+        world.inject(Fault::LedgerCut { node: leader })?;
+        let mut term_after = |seconds| {
+            keep_busy(&mut world, followers[0], seconds)?;
+            world.status_of(leader).map(|it| it.group.expect("it is one").term)
+        };
+        assert_eq!(term_after(40)?, term_after(240)?);
+        Ok(())
     });
-    assert!(terms[0] == terms[1], "known issue: equally slow nodes pass the lead back and forth");
 }
 
 #[test]

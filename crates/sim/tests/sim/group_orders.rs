@@ -217,7 +217,7 @@ fn a_close_that_a_leader_may_still_carry_out_is_not_called_undone() {
 
 #[test]
 fn every_node_names_the_same_obstacle_to_an_approval() {
-    assert_script_catches("show-a-followers-own-obstacle", || {
+    assert_script_catches("show-a-followers-own-approvals", || {
         let (mut world, leader, [one, other], approve) = amending_with_no_deposit()?;
         assert_eq!(world.reply_to(one, approve)?, Some(Reply::Accepted));
         world.run_blocks(3)?;
@@ -225,6 +225,40 @@ fn every_node_names_the_same_obstacle_to_an_approval() {
         for follower in [one, other] {
             assert_eq!(world.status_of(follower)?.amendment.unwrap().obstacle, said.obstacle);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn no_node_shows_an_approval_after_its_take_back() {
+    assert_script_catches("tell-an-order-late", || {
+        let (mut world, leader, [one, other], mut approve) = amending()?;
+        // No fuel covers this fee, so the approval is never sealed and nothing of it lingers.
+        let Request::Approve(Some(approval)) = &mut approve else { unreachable!() };
+        approval.manifest.terms.dispute_fee = u32::MAX.into();
+        assert_eq!(world.reply_to(one, approve)?, Some(Reply::Accepted));
+        world.run_blocks(3)?;
+        assert!(world.status_of(other)?.amendment.unwrap().obstacle.is_some());
+        assert_eq!(world.reply_to(one, Request::Approve(None))?, Some(Reply::Accepted));
+        world.run_us(10_000)?;
+        for node in [one, other, leader] {
+            assert_eq!(world.status_of(node)?.amendment, None);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restarted_follower_knows_who_has_approved() {
+    assert_script_catches("show-a-followers-own-approvals", || {
+        let (mut world, leader, [one, _], approve) = amending()?;
+        assert_eq!(world.reply_to(one, approve)?, Some(Reply::Accepted));
+        world.run_blocks(3)?;
+        world.restart(one)?;
+        world.run_us(3_000_000)?;
+        let said = world.status_of(leader)?.amendment.unwrap();
+        assert!(!said.waiting_for.contains(&GROUP), "{said:?}");
+        assert_eq!(world.status_of(one)?.amendment, Some(said));
         Ok(())
     });
 }
