@@ -65,6 +65,12 @@ impl Health {
         matches!(self.role, NodeRole::Leader | NodeRole::Follower)
     }
 
+    /// Whether it can acknowledge entries, or is getting what it needs for that.
+    pub fn may_acknowledge(&self) -> bool {
+        let can_write = self.trouble != Some(NodeTrouble::Halted) && !self.is_disk_hung;
+        self.has_leader() || (self.role == NodeRole::Joining && can_write)
+    }
+
     /// The term in which it takes clients' calls. One that has halted is about to hand over.
     pub fn leads(&self) -> Option<u64> {
         let has_halted = self.trouble == Some(NodeTrouble::Halted);

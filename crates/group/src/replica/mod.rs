@@ -261,8 +261,11 @@ impl Replica {
         }
     }
 
+    /// A node that has left the consensus still passes its clients' calls on. Those must not keep a
+    /// leader in office that can commit nothing, not even a close.
     fn on_sign_of_life(&mut self, seat: Seat) {
-        if !self.shuts_out(seat) {
+        let takes_part = self.mates.health(seat).is_none_or(|it| it.may_acknowledge());
+        if !self.shuts_out(seat) && (takes_part || mutant("lead-on-any-mates-calls")) {
             self.consensus.iter_mut().for_each(|it| it.on_sign_of_life(seat, self.now.mono_us));
         }
     }

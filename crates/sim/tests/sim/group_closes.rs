@@ -1,6 +1,6 @@
 //! When a group with no leader closes the head, and when it must not.
 
-use headwater_format::{Answer, Phase, Terms, Transfer};
+use headwater_format::{Answer, Phase, Terms, Transfer, encode};
 use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
@@ -343,6 +343,35 @@ fn a_leader_closes_although_no_follower_can_sync() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn calls_at_followers_that_cannot_write_hold_up_no_close() {
+    fn script(is_third_down: bool) -> Verdict {
+        let (mut world, leader, [follower, third]) = grouped(impatient())?;
+        if is_third_down {
+            world.vanish(third);
+        }
+        world.run_blocks(4)?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        for &node in &[follower, third][..if is_third_down { 1 } else { 2 }] {
+            world.inject(Fault::FullDisk { node })?;
+        }
+        world.pay(leader, 0)?;
+        let transfer = encode(&world.payment());
+        let calls = 4 * STALL_LIMIT_BLOCKS * world.setup.block_us() / 100_000;
+        for _ in 0..calls {
+            if world.phase(0) == Some(Phase::Open) {
+                world.submit(follower, vec![transfer.clone()]);
+                world.run_us(100_000)?;
+            }
+        }
+        assert_ne!(world.phase(0), Some(Phase::Open));
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        Ok(())
+    }
+    assert_script_catches("lead-on-any-mates-calls", || script(false));
+    assert_script_catches("lead-on-any-mates-calls", || script(true));
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn slow_followers_do_not_keep_deposing_a_quick_node() {
             world.inject(Fault::LedgerCut { node: leader })?;
             keep_busy(&mut world, followers[0], 40)?;
             let group = world.status_of(leader)?.group.expect("it is one");
-            assert!(group.term < 10, "{sync_ms} ms: {group:?}");
+            assert!(group.term < 5, "{sync_ms} ms: {group:?}");
             assert!(world.leader_of(GROUP).is_some_and(|it| it != leader), "{sync_ms} ms");
         }
         Ok(())
