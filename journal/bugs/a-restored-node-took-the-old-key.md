@@ -10,6 +10,9 @@ A next key that was taken out of the settings, as after its own theft, also let 
 **Fix.** They are now the key of the newest known manifest, and a next key that the settings name now. A node that has a next key asks the ledger before it links to one that lacks it.
 The announcement counts, and not the turn, because the ledger shows the turn only afterwards. By then all three have the key, or the group could not have approved. A dropped key no longer counts for that check either.
 
+A model reading this fix found that a ledger which answered "no such head" counted as one that shows the old key lasting. A URL that is stuck before the head's opening says that too.
+That answer now lets nobody in (`a_ledger_that_lacks_the_head_does_not_vouch_for_the_old_key`). So before a head opens, nodes with a next key link only to each other.
+
 | Other option | Verdict |
 |---|---|
 | Ask the ledger once, at the start | It misses a node that was paused or cut off during the turn. |

@@ -132,9 +132,10 @@ impl MateIdentity {
             let why =
                 "it lacks the next head key, so the main ledger must show that the old one lasts";
             let asked = timeout(LEDGER_PATIENCE, self.ledger.head(self.head)).await;
-            let head = asked.context(why)?.context(why)?;
+            // One that lacks the head may be stuck before its opening, and so shows nothing.
+            let head = asked.context(why)?.context(why)?.context(why)?;
             ensure!(
-                head.is_none_or(|it| it.newest_manifest().first_with(&lacking).is_none()),
+                head.newest_manifest().first_with(&lacking).is_none(),
                 "it has only a head key that an amendment replaces"
             );
         }
@@ -180,6 +181,21 @@ mod tests {
 
     fn node(name: &str, key: u8) -> MateIdentity {
         MateIdentity::with_one_key(name, SecretKey::from_seed([key; 32]))
+    }
+
+    #[tokio::test]
+    async fn a_ledger_that_lacks_the_head_does_not_vouch_for_the_old_key() {
+        use headwater_ledger_net::{LedgerServer, ServerOptions};
+        let folder = tempfile::tempdir().unwrap();
+        let server = LedgerServer::bind(ServerOptions::new(folder.path())).await.unwrap();
+        let ledger = LedgerClient::new(server.url().as_str(), None).unwrap();
+        tokio::spawn(server.run(std::future::pending()));
+        assert!(ledger.head(HeadId::default()).await.unwrap().is_none());
+        let keys = watch::channel([1, 2].map(|it| SecretKey::from_seed([it; 32])).into()).1;
+        let me = MateIdentity::new(HeadId::default(), "b".into(), keys, ledger).unwrap();
+        let admit = async |key| me.admit(node("a", key).hello("b", &[1; 32]), &[1; 32]).await;
+        assert!(admit(1).await.is_err());
+        assert!(admit(2).await.is_ok());
     }
 
     #[test]
