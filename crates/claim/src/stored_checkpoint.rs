@@ -16,7 +16,7 @@ pub struct Stored {
     pub state: State,
 }
 
-/// The newest one up to snapshot `last`. None if the archive has none.
+/// The newest sound one up to snapshot `last`, from any of the folders. None if they have none at all.
 pub fn newest_in(archive: &[PathBuf], manifest: &Manifest, last: u64) -> Result<Option<Stored>> {
     let mut lists = Vec::new();
     for folder in archive.iter().map(|it| it.join(CHECKPOINTS_FOLDER)) {
@@ -28,10 +28,12 @@ pub fn newest_in(archive: &[PathBuf], manifest: &Manifest, last: u64) -> Result<
             lists.extend(usable.map(|it| (it.number, folder.clone())));
         }
     }
-    let Some((number, folder)) = lists.into_iter().min_by_key(|it| Reverse(it.0)) else {
-        return Ok(None);
-    };
-    restore(&folder, manifest, number).map(Some).with_context(|| format!("checkpoint {number}"))
+    lists.sort_by_key(|it| Reverse(it.0));
+    let mut copies = lists.into_iter().map(|(number, folder)| {
+        restore(&folder, manifest, number).with_context(|| format!("checkpoint {number}"))
+    });
+    let newest = copies.next();
+    newest.map(|it| it.or_else(|error| copies.find_map(Result::ok).ok_or(error))).transpose()
 }
 
 fn restore(folder: &Path, manifest: &Manifest, number: u64) -> Result<Stored> {

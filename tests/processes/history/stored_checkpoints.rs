@@ -93,6 +93,19 @@ async fn a_store_with_a_limit_on_age_gives_the_whole_state_and_cannot_forge_it()
     assert!(entries.iter().any(|it| (it.address, it.amount) == (desk, 777)), "{entries:?}");
     assert!(newest(manifest, None, Some(&archive)).unwrap().header().number >= last.number);
 
+    let other = stored.with_file_name("member-0-a");
+    fs::create_dir_all(other.join("checkpoints")).unwrap();
+    fs::copy(stored.join("manifest.json"), other.join("manifest.json")).unwrap();
+    for file in files_in(&stored.join("checkpoints"), "") {
+        fs::copy(&file, other.join("checkpoints").join(name(&file))).unwrap();
+    }
+    let sound = fs::read(&list).unwrap();
+    fs::write(&list, "damaged").unwrap();
+    assert_eq!(read().expect("another folder has a sound copy").header(), &last);
+    fs::remove_dir_all(other).unwrap();
+    assert!(format!("{:#}", read().err().expect("no copy is sound")).contains("damaged"));
+    fs::write(&list, sound).unwrap();
+
     // The owner's total stays, so every later header still comes out the same.
     let mut pieces = files_in(&stored.join("checkpoints"), "");
     pieces.retain(|path| name(path).starts_with(&format!("{checkpoint}.piece")));
