@@ -19,7 +19,9 @@ The first two are now left out. A group's node went on refusing, as its mates gi
 **Groups.** So a group gave no status if none of its nodes could read its log. Such a node now calls its mates every few seconds, as for a release, and refuses only while one answers.
 Otherwise it shows itself as `starting` and them as `unreachable`, as any node that is cut off, so clients still prefer another.
 
-**`saved` showed as 0.** A node now notes that number in `saved-through`, every 10 s and at a stop. After a crash it is that far behind, and it is 0 if that file cannot be read either.
+**`saved` showed as 0.** A node now notes that number in `saved-through`, every 10 s and at a stop. After a crash it is that far behind.
+If that file could not be read either, or 0.8.0 had never written it, the error still became 0. The status now has what the best certificate proves, which is 64 rounds less, and `halted` says that more may be saved
+(`with_no_note_of_it_either_a_node_shows_as_saved_what_its_certificate_proves`). So it can still be lower than before the restart, but is never false. No file is left that has the exact number.
 The kit's snapshot may not be saved, 0.8.0 refuses a kit with another field, and a `null` would break readers of the status.
 
 **Cost.** A start of over 20 s shows as `halted`, which pages. The order is answered with 202, as no disk has it. The node follows the ledger twice meanwhile. A busy node writes one more small file every 10 s.

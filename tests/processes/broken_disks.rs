@@ -279,6 +279,21 @@ async fn a_node_that_cannot_read_its_log_shows_no_lower_snapshot_as_saved() {
 }
 
 #[tokio::test]
+async fn with_no_note_of_it_either_a_node_shows_as_saved_what_its_certificate_proves() {
+    use headwater_format::limits::MAX_OPEN_ROUNDS;
+    let net = Net::funded(spec(2)).await;
+    while net.send(0, 1, 1).await < 2 * MAX_OPEN_ROUNDS {}
+    let saved = net.send(0, 1, 1).await;
+    net.member(member(0)).stop().await.unwrap();
+    net.member(member(1)).kill();
+    fs::remove_file(net.data_folder(member(0)).join("saved-through")).unwrap();
+    start_on_unreadable_log(&net).await;
+    let status = status_without_log(&net, saved).await;
+    assert_eq!(status.saved, status.certified.unwrap() - MAX_OPEN_ROUNDS);
+    assert!(status.halted.unwrap().contains("More may be saved"));
+}
+
+#[tokio::test]
 async fn a_group_with_no_readable_log_takes_an_order_and_leaves_the_status_to_a_node_that_opens() {
     let mut spec = spec(2);
     spec.groups.insert(member(0));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use headwater_format::Operation;
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::{
     Effect, Event, Incarnation, JobKind, Member, NodeKeys, Reply, Request, Status, Tuning,
 };
@@ -112,7 +113,15 @@ impl WaitingMember<'_> {
         status.group = self.config.group.as_ref().map(GroupConfig::unlinked_status);
         // A settlement undoes what came after its snapshot.
         let last = status.ledger.as_ref().and_then(|it| it.closed_on).filter(|_| status.has_paid());
-        status.saved = status.saved.max(noted_as_saved.unwrap_or(0).min(last.unwrap_or(u64::MAX)));
+        // A member seals no round until the one that many before it is saved.
+        let own =
+            status.certified.filter(|_| status.membership == headwater_head::Membership::Member);
+        let proven = own.map(|it| it.saturating_sub(MAX_OPEN_ROUNDS));
+        let known = noted_as_saved.max(proven).unwrap_or(0);
+        status.saved = status.saved.max(known.min(last.unwrap_or(u64::MAX)));
+        if let (None, Some(why)) = (noted_as_saved, &mut status.halted) {
+            why.push_str(". More may be saved than it shows, as it has no note of that");
+        }
     }
 
     async fn drive(
