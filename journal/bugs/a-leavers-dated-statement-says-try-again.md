@@ -1,11 +1,13 @@
-# A dated statement at a leaver says to try again for ever
-
-**Open.** No fix has been tried.
+# A dated statement at a leaver said to try again for ever
 
 **Found by** a model tester, as a lead, which then reproduced on real processes.
 
-**How it shows.** At the node of a firm that has left, `statement --to TIME` fails with "no certificate backs snapshot 133 yet: try again". The same command worked before it left. From that node's archive, with the old manifest, it still does.
+**How it showed.** At the node of a firm that had left, `statement --to TIME` failed with "no certificate backs snapshot 133 yet: try again". The same command worked before it left.
 
-**Cause.** A search by time starts at the snapshot that the member's status calls saved (`Timeline::new`). The leaver gives no round for that one, and `Source::rounds_after` takes an empty answer for a certificate that is about to come. Why the leaver gives none has not been traced.
+**Cause.** A search by time started at the snapshot that the status calls saved. But a leaver [shows nothing from the agreement on](../../docs/amend.md#a-firm-leaves), and an empty answer was taken for a certificate that is about to come.
 
-**Test.** `a_dated_statement_at_a_leaver_is_made_or_refused_for_good` is expected to fail.
+**Fix.** At a leaver, history ends at its horizon. A period that ends before that gets its statement. Any other is refused for good, with the snapshot to end at, as the head has gone on without that node.
+
+**Cost.** One more request for the status in each statement.
+
+**Tests.** `a_dated_statement_at_a_leaver_is_made_or_refused_for_good`, which was expected to fail, and `a_leaver_gives_the_statement_of_a_period_that_it_saw_end`.

@@ -70,7 +70,7 @@ pub struct Args {
     /// The head's manifest, from a source that you trust. At a member it is needed unless an address names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances. With --archive: your firm saved it, so its settlement needs no ledger.
+    /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances. With --archive: your firm saved it, so its settlement and the time of that need no ledger.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
     own_member: bool,
     #[command(flatten)]

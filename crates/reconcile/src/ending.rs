@@ -11,8 +11,8 @@ pub const UNKNOWN_MS: u64 = u64::MAX - 1;
 
 pub fn undated_settlement(last: &Header) -> String {
     format!(
-        "nothing at hand says when the head was paid out: set --ledger or HEADWATER_LEDGER_URL, or \
-         end before the payout with --to {}",
+        "nothing at hand says when the head was paid out: set --ledger or HEADWATER_LEDGER_URL, add \
+         --own-member if your own firm saved the archive with a ledger, or end before the payout with --to {}",
         last.number
     )
 }

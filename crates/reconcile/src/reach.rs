@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::Horizon;
+use headwater_client::api::{Condition, Horizon, Membership};
 use headwater_format::{Manifest, TimeWord};
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
@@ -36,7 +36,22 @@ pub(crate) async fn reach(
     // Another firm's member could call any snapshot the newest.
     let now = (to.is_none() && !trust.is_own_member).then(Timestamp::now);
     let until = to.and_then(Bound::time).or(from.and_then(Bound::time)).max(now);
-    if to.is_none_or(|to| matches!(to, Bound::Snapshot(number) if number > last)) {
+    let wants_more = to.is_none_or(|to| matches!(to, Bound::Snapshot(number) if number > last));
+    let status = client.status().await?.member;
+    // A head may still settle with a firm that was leaving.
+    if status.membership == Membership::Left && status.condition != Condition::Settled {
+        let has_ended = match until.map(ceiling_ms) {
+            Some(ms) => timeline(source, manifest, first..=last).await?.has_passed(ms).await?,
+            None => true,
+        };
+        ensure!(
+            has_ended && !wants_more,
+            "this member's firm has left the head, so it cannot tell what came after snapshot \
+             {last}: end the period with --to {last}, or ask a present member"
+        );
+        return Ok((first..=last, 0));
+    }
+    if wants_more {
         last = newest_saved(client).await.context(ADVICE)?;
     }
     let (mut whole_until_ms, deadline) = (0, Instant::now() + CURRENT_PATIENCE);

@@ -61,11 +61,13 @@ impl Source {
     pub(crate) async fn returns(&self, anchor: &Arc<Anchor>, party: Party) -> Result<Returns> {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
-            Self::Archive(archive, Trust { ledger, .. }) => {
+            Self::Archive(archive, Trust { ledger, is_own_member, .. }) => {
                 let last = *self.snapshots().await?.end();
                 let time_ms = match ledger {
                     Some(ledger) => ledger.settled_ms(archive.manifest().head_id()).await?,
-                    None => archive.settled_ms()?,
+                    None if *is_own_member => archive.settled_ms()?,
+                    // Nobody signs it, and it decides which period has the payout.
+                    None => None,
                 };
                 let (offers, _) = self.never_ended(party, last).await?;
                 return Ok(Returns { offers, time_ms: time_ms.filter(|it| *it > 0) });

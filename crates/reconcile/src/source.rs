@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, SnapshotsQuery};
+use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, Membership, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
 use tokio::time::{Instant, sleep};
@@ -58,7 +58,12 @@ impl Source {
         let (first, last) = match self {
             Self::Member(client, _) => {
                 let status = client.status().await?.member;
-                (status.history_from, status.saved)
+                let last = match status.membership {
+                    // It shows nothing from the agreement on.
+                    Membership::Left => client.horizon(0).await?.snapshot,
+                    _ => status.saved,
+                };
+                (status.history_from, last)
             }
             Self::Archive(archive, _) => {
                 archive.snapshots().context("the archive has no snapshots")?.into_inner()

@@ -285,19 +285,56 @@ async fn a_followed_archive_ends_when_its_firm_has_left() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a dated statement at a leaver says to try again for ever")]
 async fn a_dated_statement_at_a_leaver_is_made_or_refused_for_good() {
     let net = Net::funded(spec(2)).await;
     net.send(1, 0, 5).await;
     let (account, end) = (net.address(member(1)), headwater_wallet::Time::now());
     let statement = format!("statement {account} --to {end} {}", ledger(&net));
     let is_made = || async { at(&net, 1, &statement).map_err(anyhow::Error::msg) };
-    wait_for(None, is_made).await.unwrap();
+    let before = wait_for(None, is_made).await.unwrap();
     let _joiner = replace_member_1(&net).await;
     net.wait_for_status(member(0), |it| it.edition == 1 && it.amendment.is_none()).await;
-    let says_to_retry = |_| at(&net, 1, &statement).is_err_and(|it| it.contains("yet: try again"));
-    assert!(
-        !(0..2).all(says_to_retry),
-        "known issue: a dated statement at a leaver says to try again for ever"
-    );
+    let has_left = headwater_client::api::Membership::Left;
+    net.wait_for_status(member(1), |it| it.membership == has_left).await;
+    let leavers = |statement: &str| match at(&net, 1, statement) {
+        Ok(made) => Some(made),
+        Err(error) => {
+            assert!(error.contains("has left") && !error.contains("try again"), "{error}");
+            None
+        }
+    };
+    // It is refused if no snapshot before the agreement is past its end.
+    if let Some(made) = leavers(&statement) {
+        assert_eq!(made["movements"], before["movements"]);
+    }
+    for end in ["", "--to 2200-01-01", "--to 999999"] {
+        assert_eq!(leavers(&format!("statement {account} {end} {}", ledger(&net))), None);
+    }
+}
+
+#[tokio::test]
+async fn a_leaver_gives_the_statement_of_a_period_that_it_saw_end() {
+    let net = Net::funded(spec(2)).await;
+    let paid = net.send(1, 0, 5).await;
+    let (account, end) = (net.address(member(1)), headwater_wallet::Time::now());
+    let is_past = || async {
+        net.send(0, 0, 1).await;
+        let newest = net.client(member(1))?.latest_snapshot().await?;
+        anyhow::ensure!(newest.header.time_ms > end.0);
+        Ok(())
+    };
+    wait_for(None, is_past).await.unwrap();
+    let statement = |to: &String| {
+        at(&net, 1, &format!("statement {account} --to {to} {}", ledger(&net))).unwrap()
+    };
+    let ends = [end.to_string(), paid.to_string()];
+    let before = ends.each_ref().map(statement);
+    let _joiner = replace_member_1(&net).await;
+    let has_left = headwater_client::api::Membership::Left;
+    net.wait_for_status(member(1), |it| it.membership == has_left).await;
+    net.wait_for_status(member(0), |it| it.edition == 1 && it.amendment.is_none()).await;
+    for (before, after) in before.iter().zip(ends.each_ref().map(statement)) {
+        assert_eq!(after["movements"], before["movements"]);
+        assert_eq!(after["closing"]["balance"], before["closing"]["balance"]);
+    }
 }

@@ -179,6 +179,23 @@ async fn a_payout_whose_time_is_unknown_is_not_dated_by_the_last_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_ones_own_archive_is_believed_on_the_time_of_an_agreed_end() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
+    market.settle().await;
+    let paid_out = market.written_json("")["paid_out"].take();
+    run(folder, &format!("archive save books {node} --ledger {}", net.plan().ledger_url()));
+    let statement =
+        format!("statement {} --asset EUR --archive books", net.head_address(member(0)));
+    assert_eq!(run(folder, &format!("{statement} --own-member"))["paid_out"], paid_out);
+
+    let in_2223 = "8000000000000";
+    std::fs::write(folder.join("books").join(headwater_files::SETTLED_MS_FILE), in_2223).unwrap();
+    assert_fails(folder, &format!("{statement} --to 2200-01-01"), "when the head was paid out");
+    assert_eq!(run(folder, &statement)["paid_out"]["time"], Value::Null);
+    assert_eq!(market.written_json("--to 2200-01-01 --archive books")["paid_out"], paid_out);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_outside_owners_balance_is_not_called_paid_by_the_settlement() {
     let market @ Market { net, folder, node, .. } = &Market::new().await;
     let outsider = Address::owner_only(SecretKey::generate().public())
