@@ -1,6 +1,6 @@
 //! Partners that are in different heads, or of which one cannot pay.
 
-use headwater_format::Output;
+use headwater_format::{Address, Output};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -152,4 +152,44 @@ async fn a_standby_gives_up_an_order_that_its_partner_has_paid_in_history_that_i
     first.restart_with(&beside(&config, &url)).await;
     wait_for_log(&first.process, "given up").await;
     first.status_when(|it| it["pending"] == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_for_an_order_whose_accounts_key_its_partner_lacks() {
+    let (mut firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let till = Address::new(firm.account.owner, Some(firm.new_key("till")));
+    firm.net.pay(member(0), Output::new(FUNDS, till)).await.unwrap();
+    firm.config["accounts"]["till"] = json!({ "key": "../till.key", "owner": till.owner });
+    let mut config = beside(&firm.config, &url);
+    let first = firm.serve("first", &config, init).await;
+    let order = |id, account: &str| {
+        let mut order = first.order(id, 5);
+        order["account"] = json!(account);
+        order
+    };
+    for name in ["desk", "till"] {
+        first
+            .until(Method::POST, "/v1/payments", &order(name, name), |it| it["final"] == true)
+            .await;
+    }
+    let second = firm.serve("second", &firm.config, init).await;
+    // With no key for the book, the partner would not claim to be paying.
+    let book = second.status_when(|it| it["role"] == "paying").await["book"].clone();
+    let (name, address) = if book == json!(till) { ("desk", firm.account) } else { ("till", till) };
+    firm.as_owner(&format!("{address} --new-key {}", firm.new_key("new"))).unwrap();
+    config["accounts"][name] = json!({ "key": "../new.key", "address": address });
+    first.restart_with(&config).await;
+    first.until(Method::POST, "/v1/payments", &order("rent", name), |it| it["final"] == true).await;
+    // So that it has seen the new key before it gets the order.
+    second.crash().await;
+
+    firm.net.members().for_each(|(_, process)| process.kill());
+    let taken = first.call(Method::POST, "/v1/payments?wait_ms=0", &order("wage", name)).await;
+    assert_eq!(taken["status"], "pending");
+    first.process.stop().await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    second.status_when(|it| it["role"] == "paying" && it["condition"] == "saving").await;
+    target.send_replace(second.url.lock().unwrap().clone());
+    first.crash().await;
+    assert_eq!(ending(&first).await["status"], "saved");
 }

@@ -76,7 +76,12 @@ impl HandOver {
             match partner.send(request).await {
                 Ok(reported) => self.note_taken(&tasks, &reported),
                 Err(error) if let Some(&ApiError { code, .. }) = error.downcast_ref() => {
-                    self.note_refused(&tasks, code);
+                    let is_unwelcome = match code {
+                        ErrorCode::NotReady => has_keys(service, &tasks).await,
+                        // After a conflict, the other order ends the id.
+                        _ => code.http_status() < 500 && code != ErrorCode::Conflict,
+                    };
+                    self.note_refused(&tasks, is_unwelcome);
                     outcome = outcome.and(Err(error.context(tasks[0].id.clone())));
                 }
                 Err(error) => return Err(error.context(tasks[0].id.clone())),
@@ -85,7 +90,7 @@ impl HandOver {
         outcome
     }
 
-    /// Whether some order can end only if this wallet pays, as when the partner lacks history.
+    /// Whether some order can end only if this wallet pays, as when the partner lacks history or a key.
     pub fn is_in_vain(&self) -> bool {
         self.unwelcome.values().any(|since| since.elapsed() >= LONGEST_REFUSAL)
     }
@@ -113,11 +118,10 @@ impl HandOver {
         self.ended.extend(reported.ended().map(|key| (key, Instant::now())));
     }
 
-    fn note_refused(&mut self, tasks: &[Task], code: ErrorCode) {
+    fn note_refused(&mut self, tasks: &[Task], is_unwelcome: bool) {
         for task in tasks {
             self.refused.insert(task.key);
-            // After a conflict, the other order ends the id.
-            match code.http_status() < 500 && code != ErrorCode::Conflict {
+            match is_unwelcome {
                 true => _ = self.unwelcome.entry(task.key).or_insert_with(Instant::now),
                 false => _ = self.unwelcome.remove(&task.key),
             }
@@ -145,6 +149,15 @@ impl HandOver {
         // Only a journal of 0.8.0 has a larger one, as all of its batches count as one.
         batches.values().flat_map(|it| it.chunks(MAX_BATCH)).map(Vec::from).chain(singles).collect()
     }
+}
+
+/// If not, this wallet would do no better than a partner that is not ready for them.
+async fn has_keys(service: &ServiceState, tasks: &[Task]) -> bool {
+    let payers = Vec::from_iter(tasks.iter().filter_map(order_of).map(|order| order.from));
+    let look = move |wallet: &mut Wallet| {
+        payers.iter().all(|from| wallet.bar_of(wallet.present(*from)).is_none())
+    };
+    service.core.inspect(look).await == Some(true)
 }
 
 /// None if the partner is to cancel its id.
