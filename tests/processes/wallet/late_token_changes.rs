@@ -1,4 +1,6 @@
-//! A change of a customer's token that a gateway delivers after its caller has given it up.
+//! Changes of a customer's token that a gateway delivers late, or that a wrong clock would put off.
+
+use std::process::Command;
 
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
@@ -8,7 +10,7 @@ use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, init};
 
 fn http(url: &str) -> reqwest::Client {
     headwater_http::client_builder(url, None).unwrap().build().unwrap()
@@ -51,6 +53,47 @@ async fn a_change_of_token_that_timed_out_ends_no_later_token() {
     assert_eq!(verdict(&read).await, StatusCode::OK);
     verdict(&late).await;
     assert_eq!(verdict(&read).await, StatusCode::OK, "a late change has ended a later token");
+}
+
+/// Preloaded, it puts the wall clock 50 s ahead.
+const FAST_CLOCK: &str = r"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += 50;
+    return result;
+}
+";
+
+#[tokio::test]
+async fn a_wallet_whose_clock_is_fast_replaces_a_token() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    firm.config["members"][0]["own"] = json!(true);
+    let mut wallet = firm.serve("first", &firm.config, init).await;
+    std::fs::write(wallet.home.join("fast.c"), FAST_CLOCK).unwrap();
+    let arguments = ["-shared", "-fPIC", "-o", "fast.so", "fast.c"];
+    assert!(
+        Command::new("cc").args(arguments).current_dir(&wallet.home).status().unwrap().success()
+    );
+    wallet.process.kill();
+    let preload = ("LD_PRELOAD", wallet.home.join("fast.so").into());
+    wallet.process = wallet.process.with_variables(&[preload]);
+    wallet.crash().await;
+
+    let (subs, scope) = (json!({ "subs": [7] }), json!({ "scope": "read" }));
+    wallet.until(Method::POST, "/v1/sub-accounts", &subs, |it| it["error"].is_null()).await;
+    let (url, mut reads) = (wallet.url.lock().unwrap().clone(), Vec::new());
+    for _ in 0..2 {
+        let path = "/v1/sub-accounts/7/token";
+        let made = wallet.until(Method::POST, path, &scope, |it| it["token"].is_string()).await;
+        let token = made["token"].as_str().unwrap();
+        reads.push(http(&url).get(format!("{url}/v1/balances")).bearer_auth(token));
+    }
+    assert_eq!(verdict(&reads[0]).await, StatusCode::UNAUTHORIZED);
+    assert_eq!(verdict(&reads[1]).await, StatusCode::OK);
 }
 
 /// Asks again while the wallet is not ready.
