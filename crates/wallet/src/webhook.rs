@@ -1,6 +1,7 @@
 //! Posts each incoming payment to the firm's own service, in order and at least once. Requests are
 //! signed as the Standard Webhooks specification says.
 
+mod batch_size;
 mod delivered;
 mod post;
 
@@ -21,7 +22,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode};
 use sha2::Sha256;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 
 use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
@@ -29,6 +30,7 @@ use crate::report::LONG_READ;
 use crate::state::ServiceState;
 use crate::{Node, Time};
 
+use batch_size::BatchSize;
 pub use delivered::Delivered;
 use post::Post;
 
@@ -90,11 +92,11 @@ async fn check<T>(
 }
 
 async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
-    let (of, mut most_at_once) = ((service, name), MAX_LIMIT);
+    let (of, mut size) = ((service, name), BatchSize::new());
     let (mut reading, mut complaint) = (Retry::new("the feed", INTERVAL), String::new());
     let (delivered, is_paying) =
         (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
-    loop {
+    'pages: loop {
         if !is_paying().await? {
             sleep(INTERVAL).await;
             continue;
@@ -131,8 +133,9 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             );
             let account = (name, service.accounts[name].address);
             let gap = Incoming::gap(account, from, (first, Time(until_ms)), members.head);
-            post_first(of, &[gap], &mut most_at_once).await?;
-            delivered.advance(&feed.sources, parts, lens, kept);
+            if post_first(of, lens, &[gap], &mut size).await.is_some() {
+                delivered.advance(&feed.sources, parts, lens, kept);
+            }
             continue;
         }
         let Some(page) = check(of, &mut reading, page).await else { continue };
@@ -158,36 +161,47 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             );
             let (start, head) = (Cursor::default(), service.core.members.head);
             let gap = Incoming::gap((name, account.address), start, (1, Time::now()), head);
-            post_first(of, &[gap], &mut most_at_once).await?;
+            if post_first(of, lens, &[gap], &mut size).await.is_none() {
+                continue;
+            }
         }
         // The partner may have posted some meanwhile.
         let mut payments = page.payments;
         payments.retain(|item| !delivered.has(item));
         let mut rest = &payments[..];
         while !rest.is_empty() {
-            let posted = rest.split_off(..post_first(of, rest, &mut most_at_once).await?)?;
+            let Some(count) = post_first(of, lens, rest, &mut size).await else { continue 'pages };
+            let posted = rest.split_off(..count)?;
             delivered.advance(&feed.sources, parts, lens, posted.last()?.at.after());
         }
         delivered.advance(&feed.sources, parts, lens, page.next);
     }
 }
 
-/// Until the receiver has taken one post. Returns how many of the payments it had.
+/// Until the receiver has taken one post. Returns how many of the payments it had, or None once
+/// the webhook asks for other items than the `lens` that they were read through.
 async fn post_first(
     of @ (service, _): (&ServiceState, &str),
+    lens: Lens,
     payments: &[Incoming],
-    most_at_once: &mut usize,
+    size: &mut BatchSize,
 ) -> Option<usize> {
     let mut retry = Retry::new("the webhook", LONGEST_PAUSE);
     loop {
-        let webhook = service.webhook()?;
-        let payments = &payments[..payments.len().min(*most_at_once)];
+        let webhook = service.webhook().filter(|it| it.lens == lens)?;
+        let payments = &payments[..payments.len().min(size.most())];
         let post = if webhook.has_batches { Post::batch(payments) } else { Post::of(&payments[0]) };
-        let count = post.count;
+        let (count, start) = (post.count, Instant::now());
         let posted = webhook.post(post, &service.delivered).await;
         if count > 1 && posted.as_ref().is_err_and(|error| error.is::<TooLarge>()) {
-            *most_at_once = count / 2;
-        } else if check(of, &mut retry, posted).await.is_some() {
+            size.note_too_large(count);
+            continue;
+        }
+        match posted {
+            Ok(()) => size.note_taken(),
+            Err(_) => size.note_failed(count, start.elapsed()),
+        }
+        if check(of, &mut retry, posted).await.is_some() {
             return Some(count);
         }
     }

@@ -112,6 +112,80 @@ async fn a_reader_or_a_webhook_that_asks_for_more_gets_what_it_had_passed() {
     assert_eq!(posts.iter().filter(|it| it["data"]["code"] == "EUR").count(), 5);
 }
 
+/// Sends the firm's posts to a receiver that answers as told. What it returns gives
+/// the next post, with its answer.
+async fn receiver<A, F>(
+    firm: &mut Firm,
+    answer: A,
+) -> impl AsyncFnMut() -> (Value, StatusCode) + use<A, F>
+where
+    A: Fn(Value) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = StatusCode> + Send + 'static,
+{
+    let (seen, mut posts) = tokio::sync::mpsc::unbounded_channel();
+    let receive = move |axum::Json(body): axum::Json<Value>| async move {
+        let status = answer(body.clone()).await;
+        _ = seen.send((body, status));
+        status
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _ = Shop::of(firm).await;
+    firm.config["webhook"]["url"] = json!(format!("http://{}/", listener.local_addr().unwrap()));
+    let router = axum::Router::new().route("/", axum::routing::post(receive));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(180);
+    async move || {
+        tokio::time::timeout_at(deadline, posts.recv()).await.expect("the posts go on").unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reload_that_asks_for_less_frees_a_webhook_and_loses_nothing() {
+    let mut firm = firm_with_euros().await;
+    let only_coin = |post: Value| async move {
+        if post["data"]["code"] == "EUR" { StatusCode::BAD_REQUEST } else { StatusCode::OK }
+    };
+    let mut next = receiver(&mut firm, only_coin).await;
+    let narrow = firm.config.clone();
+    firm.config["webhook"]["all_assets"] = json!(true);
+    busy_round(&firm).await;
+    pay_in(&firm, firm.account, "coin").await;
+    let firm = firm.started().await;
+    let refused = loop {
+        if let (post, StatusCode::BAD_REQUEST) = next().await {
+            break post;
+        }
+    };
+    firm.reload_with(&narrow);
+    while next().await.0["data"]["reference"] != "coin" {}
+    firm.reload_with(&firm.config);
+    assert_eq!(next().await.0["data"]["entry"], refused["data"]["entry"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_shrink_until_a_slow_receiver_takes_them_in_time() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let behind_a_gateway = |post: Value| async move {
+        if post["events"].as_array().unwrap().len() <= 2 {
+            return StatusCode::OK;
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        StatusCode::GATEWAY_TIMEOUT
+    };
+    let (mut next, mut all) = (receiver(&mut firm, behind_a_gateway).await, Vec::new());
+    firm.config["webhook"]["batches"] = json!(true);
+    for reference in ["a", "b", "c", "d"] {
+        pay_in(&firm, firm.account, reference).await;
+    }
+    let _firm = firm.started().await;
+    while all.len() < 5 {
+        if let (post, StatusCode::OK) = next().await {
+            all.extend(post["events"].as_array().unwrap().iter().map(|it| it["data"].clone()));
+        }
+    }
+    assert_eq!(names(&all), ["received", "a", "b", "c", "d"]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn posts_keep_one_order_across_sub_accounts_in_batches_that_the_receiver_can_take() {
     let mut firm = Firm::prepare(FUNDS).await;
