@@ -195,6 +195,15 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    pub(super) fn close_gaps_in_rota(&mut self) {
+        for (key, turn) in self.lines.rota.moves_up(self.height()) {
+            let mut open = self.forget(key).expect("the rota has only pending ids");
+            open.turn = turn;
+            self.count(&open, true);
+            self.open.insert(key, open);
+        }
+    }
+
     /// Puts a pending id in line for what it needs next.
     pub(super) fn enqueue(&mut self, key: IdHash) {
         if let Some(line) =

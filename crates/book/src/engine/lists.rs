@@ -26,6 +26,7 @@ type Rank = (u64, u64);
 impl<R: Rows> Engine<R> {
     /// The head takes the first ones that it has places for, so they are signed in turn.
     pub(super) fn link_withdrawals(&mut self) {
+        self.close_gaps_in_rota();
         let is_overdue = self.now_ms >= self.lines.lists_due_ms;
         let mut line = self.withdrawals_that_are_due(is_overdue);
         while self.withdrawal_room().min(self.flights.room()) > 0

@@ -109,6 +109,42 @@ fn a_list_from_both_ends_of_a_backlog_puts_nobody_behind_that() {
 }
 
 #[test]
+fn withdrawals_that_end_unpaid_do_not_cost_their_address_its_next_turns() {
+    for other_comes_first in [false, true] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.serve(0)?;
+            world.fill_the_unpaid_list()?;
+            let order = |world: &mut World, name: &str, count, account| {
+                (0..count).map(|it| format!("{name}-{it}")).try_for_each(|id| {
+                    world.withdrawal(&id, 1);
+                    world.send(0, &id, account).map(drop)
+                })
+            };
+            let free_places = |world: &mut World, steps| {
+                (0..steps).try_for_each(|_| {
+                    world.head.pay_out_below(world.head.paid_out + 5);
+                    world.wait(10)
+                })
+            };
+            order(&mut world, "own", 90, MAIN)?;
+            order(&mut world, "other", if other_comes_first { 50 } else { 0 }, SIDE)?;
+            for id in (0..50).map(|it| format!("own-{it}")) {
+                let _ = world.request(0, Request::new(id, Action::Cancel))?;
+            }
+            world.wait(31)?;
+            free_places(&mut world, 2)?;
+            order(&mut world, "other", if other_comes_first { 0 } else { 50 }, SIDE)?;
+            free_places(&mut world, 7)?;
+            let reply = world.look(0, "own-62")?;
+            require!(W3, !is_pending(&reply), "the other address has taken every place");
+            Ok(reply)
+        };
+        assert_needs("wallet-keeps-gaps-between-turns", Promise::W3, story, is_saved);
+    }
+}
+
+#[test]
 fn the_record_of_an_account_that_waits_for_a_key_is_read_out_of_turn() {
     let has_seen_it = || {
         let mut world = World::scripted(0, true)?;
