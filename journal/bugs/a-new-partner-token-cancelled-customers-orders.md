@@ -9,3 +9,6 @@
 **Cost.** One request for every 500 customers' orders that are handed over.
 
 **Test.** `an_order_that_its_customer_has_sent_here_too_outlasts_the_token_that_handed_it_over`, whose mutant fails.
+
+**It asked only once.** Another tester cut the two apart for the seconds of the hand-over. The question failed and was forgotten, and a later change of the token cancelled 752 orders. The wallet now asks until its partner has answered, as `a_wallet_asks_again_whether_an_order_is_a_customers_if_its_partner_did_not_answer` shows.
+If the partner never answers again, the order stands on its token until the customer resends it.

@@ -6,9 +6,9 @@ use anyhow::ensure;
 use headwater_devnet::wait_for;
 use headwater_format::hash_of;
 use headwater_http::Token;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
@@ -176,6 +176,34 @@ async fn an_order_that_poses_as_a_customers_ends_with_the_token_that_sent_it() {
     wallet.restart_with(&firm.config).await;
     liar.tell(Lie::None);
     assert_eq!(ending(&wallet, "loot").await, "cancelled");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_asks_again_whether_an_order_is_a_customers_if_its_partner_did_not_answer() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let (questions, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let fail = async move |question: String| {
+        if question.contains("refund") {
+            _ = questions.send(());
+        }
+        StatusCode::BAD_GATEWAY
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(fail)).into_future());
+    firm.config["partner"] = json!({ "url": url, "token_file": "../token" });
+    let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    liar.tell(Lie::DropsTransfers);
+    let mut order = firm.order("refund", 900);
+    let series = hash_of("wallet series", &firm.account).to_string();
+    order["ordered_by"] = json!(format!("headwater.series.{series:.16}.{:016x}", 1));
+    firm.until(Method::POST, "/v1/payments?wait_ms=0", &order, |it| it["status"] == "pending")
+        .await;
+    for _ in 0..3 {
+        timeout(Duration::from_secs(300), asked.recv()).await.expect("it has stopped asking");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

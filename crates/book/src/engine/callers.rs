@@ -99,6 +99,11 @@ impl<R: Rows> Engine<R> {
         std::mem::take(&mut self.callers.unconfirmed)
     }
 
+    /// For those of [`Self::take_unconfirmed_orders`] that the partner has not answered about.
+    pub fn keep_unconfirmed(&mut self, keys: BTreeSet<IdHash>) {
+        self.callers.unconfirmed.extend(keys);
+    }
+
     /// The partner has just said that its file has a good token of this order. That counts until
     /// it is next asked, or this wallet takes over.
     pub fn release_if_held(&mut self, key: IdHash) {

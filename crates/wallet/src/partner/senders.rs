@@ -40,14 +40,15 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
                     held.union(&unconfirmed).filter_map(|key| wallet.open_task(*key)).collect()
                 }
             };
-            (held, tasks, wallet.stands_by())
+            (held, unconfirmed, tasks, wallet.stands_by())
         };
-        let (mut held, mut tasks, stands_by) = service.core.inspect(look).await?;
+        let (mut held, unconfirmed, mut tasks, stands_by) = service.core.inspect(look).await?;
         tasks.retain(|task| task.verdict.is_none() && !task.senders.is_empty());
-        let mut has_answered = true;
+        let (mut has_answered, mut answered) = (true, 0);
         for tasks in tasks.chunks(callers::MAX_ASKED) {
             match ask(service, &service.partner()?, tasks).await {
                 Ok(words) => {
+                    answered += tasks.len();
                     let vouched = words.iter().filter(|(_, word)| matches!(word, Word::Vouched(_)));
                     vouched.for_each(|(key, _)| _ = held.remove(key));
                     service.core.inspect(move |wallet| follow(wallet, words)).await?
@@ -59,6 +60,11 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
                     break;
                 }
             }
+        }
+        if !has_answered {
+            let unasked = tasks[answered..].iter().map(|task| task.key);
+            let unasked = unasked.filter(|key| unconfirmed.contains(key)).collect();
+            service.core.inspect(move |wallet| wallet.keep_unconfirmed(unasked)).await?;
         }
         // The wallet that pays must end its orders with no partner too.
         if !held.is_empty() && (has_answered || !stands_by) {
