@@ -6,14 +6,16 @@
 
 **Fix.** `amending` counts the same. The wallet leaves at the first such refusal, once it has been there for 2 s.
 
-**Cost.** A wallet with no other member connects anew every few seconds until the amendment is done.
-
 **Test.** `a_wallet_leaves_a_member_that_refuses_transfers_for_an_amendment`. It came with the fix, and the tester's script failed before it.
 
-## Still open: a wallet with no other member
+## A wallet with no other member
 
 **Found by** a model tester, on real processes. In a pair, the paying wallet listed only the amending member, and its standby another. An order took 33 s, and the first's `/readyz` was 200 in 56 of 59 looks, so a balancer would stay with it.
 
-**Cause.** `link.rs` drops the connection, comes back to the same member, and publishes `saving` again. So neither `/readyz` nor the partner learns of the refusals, and the standby waits its 30 s. No fix has been tried.
+**Cause.** `link.rs` dropped the connection, came back to the same member, and published `saving` again. So neither `/readyz` nor the partner learnt of the refusals, and the standby waited its 30 s.
 
-**Test.** `a_wallet_is_not_ready_while_its_only_member_refuses_for_an_amendment` is expected to fail. It shows the cause with one wallet, as the pair's wait is only a timing.
+**Fix.** The member's status says that it refuses transfers, which its own `/readyz` already went by. The wallet now takes such a member for `stalled`. Remembering the refusals would not do, as a wallet that stands by sends nothing that could show their end.
+
+**Cost.** The wallet's status says `stalled` while other members are saving.
+
+**Tests.** Both of `leaving_members.rs`.

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
 use headwater_book::{Event, HeadStatus, Standing, Unsigned};
-use headwater_client::api::{Condition, ServerFrame};
+use headwater_client::api::{Condition, ServerFrame, Status};
 use headwater_client::{Client, StreamSender};
 use headwater_format::{Answer, Refusal, TransferId};
 use headwater_http::retry::Backoff;
@@ -121,13 +121,22 @@ async fn take_turn(
 async fn is_any_saving(core: &Handle, nodes: Vec<Client>) -> bool {
     let ask = |node: Client| async move {
         let status = core.members.status_at(&node).await;
-        let is_saving = status.is_ok_and(|it| it.condition == Condition::Saving);
+        let is_saving = status.is_ok_and(|it| condition_for_payers(&it) == Condition::Saving);
         if is_saving {
             node.prefer_this_node();
         }
         is_saving
     };
     FuturesUnordered::from_iter(nodes.into_iter().map(ask)).any(std::future::ready).await
+}
+
+/// A member that is leaving or replacing its key saves others' transfers, and takes none itself.
+fn condition_for_payers(status: &Status) -> Condition {
+    let refuses = status.amendment.as_ref().is_some_and(|it| it.refuses_transfers);
+    match status.condition {
+        Condition::Saving if refuses => Condition::Stalled,
+        condition => condition,
+    }
 }
 
 /// In a head that is saving, another member would take the transfer.
@@ -190,7 +199,7 @@ async fn use_member(
     let watching = async {
         loop {
             let status = core.members.status_at(node).await?;
-            let condition = status.condition;
+            let condition = condition_for_payers(&status);
             let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
             let may_stay = is_sound || !has_others() || began.elapsed() < SHORTEST_TURN;
             ensure!(may_stay, "its condition is {condition:?}");
