@@ -4,7 +4,7 @@
 
 **Cause.** The next head goes by the date alone. The old head took no date for an early one.
 
-**Fix.** The wallet notes when an order arrived, and it was made no later than that. It fails an undated order only if that was before the settlement. Any other gets `not_ready`, like one that is dated later. Refusing only orders that come once the settlement is known would not do: the wallet takes orders for ten more blocks, until it is final.
+**Fix.** The wallet notes when an order arrived, and it was made no later than that. It fails an undated order only if that was before the settlement. Any other is [refused until it has a date](orders-that-cannot-end.md#a-new-order-with-no-date). Refusing only orders that come once the settlement is known would not do: the wallet takes orders for ten more blocks, until it is final.
 
 A command still fails an undated id, because its journal frees that id on purpose.
 

@@ -1,6 +1,6 @@
 # Three kinds of order get no final status
 
-**Open.** Two break W3, which says that a pending id ends with no caller, and one is refused for ever. Each came in with the fix of a wrong final status, and any ending would bring that back.
+**Open.** Two break W3, which says that a pending id ends with no caller, and one is refused until it has a date. Each came in with the fix of a wrong final status, and any ending would bring that back.
 
 **Found by** model readers of those fixes, and a model tester's load script. Tests show each on real processes.
 
@@ -21,9 +21,21 @@ The report says to send it to the next head, where it is paid.
 
 ## A new order with no date
 
-Once the wallet knows of the settlement, such an order gets `not_ready` for ever. Its id stays unused, so nothing is pending. But 0.8.0 failed it, and a caller that resends until it has a final status now never stops.
+Once the wallet knows of the settlement, such an order gets 410 `pruned`, as it does in the next head. Its id stays unused, so nothing is pending. But 0.8.0 failed it, so a caller that sends no dates has to change. Sent with its date, it ends in one head or the other.
 
-The wallet cannot tell whether it was made before the settlement. If it was made later, the next head pays it when it comes with its true date, so `failed` would be false. Sent with its date, it ends in one head or the other.
+It cannot fail as it is. Take an order that is first made after the settlement, and a next wallet that was not given this journal. That wallet sees the same whether or not the order came here first with no date. If it did not, the wallet must pay it. So it pays it either way, and `failed` would be false.
+
+| Option, none built | Why it is no fix |
+|---|---|
+| Fail it, and have the next journal take the failure over | Any copy can fail ids, also after the move, and a journal can be lost. |
+| Divide the heads at the move, and fail what comes before the ledger shows its mark | `wallet init --after` leaves no mark, and orders that are dated between the two would no longer be paid. |
+| Call it `stopped` | That too says that it is never paid from now on. |
+| Forbid adding a date to an order that has failed | W2 would then rest on the caller, whom the next head tells to add one. |
+
+**What was mended.** The refusal was `not_ready`, which says to try again, so the libraries resent until their time was up. They raise `pruned` as soon as each of their wallets has said it. A new code would not do: they would not ask the partner, which may have had the order in time.
+An undated order that was taken just after the settlement was refused even with a date from before it. That now fails it. `undated_orders.rs` tests both.
+
+An order that is dated after the settlement still gets `not_ready`. There a resend does help, once the URL leads to the next head.
 
 ## No ledger, and no `own` member
 

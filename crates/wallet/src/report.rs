@@ -287,6 +287,17 @@ fn describe_order(order: &Order) -> String {
     format!("{kind} of {amount} from {from} to {to} with reference {reference:?}{ended}")
 }
 
+/// For [`Refusal::Settled`], if the request had no date. No wallet ends such an id as it is, in this
+/// head or the next, so it gets the same error in both, and none that says to try again.
+pub(crate) fn explain_missing_date(id: &str, settled_ms: Option<u64>) -> ApiError {
+    let message = format!(
+        "this head has settled, and has not paid {id}. With no `created_at` it cannot fail here, as \
+         the next head might pay it. Send it again with the time when its order was first made, as \
+         `created_at`"
+    );
+    ApiError { history_from_ms: settled_ms, ..ApiError::new(ErrorCode::Pruned, message) }
+}
+
 pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
     let not_ready = |why: &str| (ErrorCode::NotReady, why.into());
     let (code, message) = match refusal {

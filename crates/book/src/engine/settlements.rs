@@ -33,6 +33,32 @@ impl<R: Rows> Engine<R> {
         Some(if request.is_look() { Ok(self.report_open(key)) } else { Err(refusal) })
     }
 
+    /// A pending order with no date may only have come after the settlement. It fails once a request
+    /// for it shows that it was made before.
+    pub(super) fn fail_if_dated_before(
+        &mut self,
+        key: IdHash,
+        request: &Request,
+    ) -> io::Result<()> {
+        let task = self.open.get(&key).map(|it| &it.task).filter(|_| self.has_ended());
+        let Some(task) = task.filter(|it| it.created_at_ms.is_none()) else { return Ok(()) };
+        let is_same = request.action.order().is_none_or(|it| Some(it) == task.order.as_ref());
+        let is_stranded = self.refuse_to_fail(task, false).is_some();
+        let dated = Task { created_at_ms: self.first_date(key, request)?, ..task.clone() };
+        if is_same && is_stranded && !request.is_look() && self.can_fail(&dated)? {
+            self.amend(key, |open| open.task = dated.clone());
+            let record = self.fail_as_settled(dated)?;
+            self.end(key, record)?;
+        }
+        Ok(())
+    }
+
+    fn can_fail(&self, task: &Task) -> io::Result<bool> {
+        Ok(self.refuse_to_fail(task, false).is_none()
+            && self.doubt(task.created_at_ms).is_none()
+            && self.cache.record(task.key)?.is_none())
+    }
+
     /// The book has ended without the id, which shows as much as a link would. It is listed last.
     pub(super) fn settled_record(&self, task: Task, place: u64) -> Record {
         Record {

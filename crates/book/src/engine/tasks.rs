@@ -30,6 +30,7 @@ impl<R: Rows> Engine<R> {
 
     /// Does all but take a new id.
     pub(super) fn consider(&mut self, key: IdHash, request: &Request) -> io::Result<Outcome> {
+        self.fail_if_dated_before(key, request)?;
         let reply = if let Some(reply) = self.reply_if_stranded(key, request) {
             reply
         } else if self.open.contains_key(&key) {
@@ -171,7 +172,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// A later `created_at` does not get a refused order past history that is gone, or a settlement.
-    fn first_date(&self, key: IdHash, request: &Request) -> io::Result<Option<u64>> {
+    pub(super) fn first_date(&self, key: IdHash, request: &Request) -> io::Result<Option<u64>> {
         let needs_none = self.gone_until_ms().is_none() && self.memory.earlier_settled_ms == 0;
         if needs_none || mutant("wallet-takes-a-new-date") {
             return Ok(request.created_at_ms);

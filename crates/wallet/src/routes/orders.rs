@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::order_body::{OrderBody, PATHS};
 use super::{Caller, Routes, ServiceState, Shared, stopping, unreadable};
 use crate::core::{Ticket, Wallet};
+use crate::report::explain_missing_date;
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
@@ -278,7 +279,17 @@ impl ServiceState {
                 }
             }
         }
-        Err(explain_refusal("an id of the batch", &refusal).into())
+        Err(self.explain("an id of the batch", &creatable, &refusal))
+    }
+
+    fn explain(&self, id: &str, requests: &[Request], refusal: &Refusal) -> Problem {
+        let lacks_date = requests.iter().any(|it| it.created_at_ms.is_none());
+        Problem(match refusal {
+            Refusal::Settled if lacks_date => {
+                explain_missing_date(id, self.core.members.verifier.settled_ms())
+            }
+            refusal => explain_refusal(id, refusal),
+        })
     }
 
     /// An order that fails this is still answered if the wallet has its id.
@@ -339,7 +350,7 @@ impl ServiceState {
                  `id_prefix`: ask the wallet's operator for yours",
             ),
             Refusal::NotFound if !grant.may_create(id) => Problem::beyond_accounts(),
-            refusal => explain_refusal(id, &refusal).into(),
+            refusal => self.explain(id, std::slice::from_ref(request), &refusal),
         })?;
         report.order.iter().try_for_each(|order| grant.require_account(&order.from))?;
         Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier)?)
