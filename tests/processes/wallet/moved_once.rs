@@ -120,7 +120,7 @@ async fn commands_pay_no_old_id_after_a_move_but_for_those_that_they_have_freed(
     firm.close(0).await;
     firm.pay_old("late", 1).await;
     let cancelled = firm.call(Method::POST, "/v1/payments/unseen/cancel", &json!({})).await;
-    assert_eq!(cancelled["error"]["code"], "not_ready", "a copy with a later date may follow");
+    assert_eq!(cancelled["error"]["code"], "pruned", "a copy with a later date may follow");
     firm.process.stop().await.unwrap();
     assert!(pay(0, "bonus").unwrap_err().contains("nothing was paid"));
     run(&firm.home_with("next", &firm.config_in(1)), &firm.move_from(0, "first"));
