@@ -78,7 +78,8 @@ class WalletCallers:
             await service.start()
 
     async def make_journal(self, service: Service) -> None:
-        first = ["--first"] if service.command[0] == self.cluster.new_binary else []
+        _, usage, _ = await self.cluster.try_cli(service.folder, "wallet", "init", "--help", binary=service.command[0])
+        first = ["--first"] if "--first" in usage else []
         await self.cluster.cli(service.folder, "wallet", "init", *first, binary=service.command[0])
 
     async def _call(self, action: str, order: Json, wait_ms: int = 1500, service: Service | None = None) -> Json:

@@ -63,10 +63,14 @@ impl Recalls {
         !self.unasked.is_empty()
     }
 
-    pub fn take_unasked(&mut self, now_us: u64) -> Vec<(Ticket, Request, Option<Bytes>)> {
+    /// Each comes with whether the answerer said that the history is gone.
+    pub fn take_unasked(&mut self, now_us: u64) -> Vec<(Ticket, Request, Option<Bytes>, bool)> {
         self.unasked.iter().for_each(|&ticket| self.deadlines.add(ticket, now_us + RECALL_US));
         let asked = self.unasked.drain(..).map(|ticket| (ticket, &self.open[&ticket]));
-        asked.map(|(ticket, it)| (ticket, it.request.clone(), it.bytes.clone())).collect()
+        let is_gone = |it: &Recall| it.answer == Answer::Forgotten;
+        asked
+            .map(|(ticket, it)| (ticket, it.request.clone(), it.bytes.clone(), is_gone(it)))
+            .collect()
     }
 
     pub fn end_overdue(&mut self, out: &mut Dispatch) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_format::{Header, Manifest};
 
-use crate::source::{Backing, Source, once_here, recent_certificate};
+use crate::source::{Backing, Source, fetch_ancestors, recent_certificate};
 use crate::{Archive, Lineage};
 
 pub(crate) struct Anchor {
@@ -109,7 +109,7 @@ impl Anchor {
     /// members, as the member could have made up a later manifest with fewer.
     pub async fn require_tied(&self, client: &Client, header: &Header, edition: u32) -> Result<()> {
         let Self { manifest, signers, lineage } = self;
-        let path = |from, to| async move { Ok(once_here(|| client.ancestors(from, to)).await?) };
+        let path = |from, to| fetch_ancestors(client, from, to);
         ensure!(
             signers.is_some_and(|it| manifest.at(edition).speaks_for(manifest.at(it)))
                 || lineage.has(header.reference(), path).await?,

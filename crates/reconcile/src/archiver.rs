@@ -20,7 +20,7 @@ use crate::Lineage;
 use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
 use crate::saved::require_saved;
-use crate::source::{fetch_rounds, newest_saved, once_here, recent_certificate};
+use crate::source::{fetch_ancestors, fetch_rounds, newest_saved, recent_certificate};
 use crate::trust::{Settled, settled_header, settlement};
 
 /// Rounds are written once they are this large or this old.
@@ -248,6 +248,14 @@ impl Archiver {
                 self.proven_saved = last.number;
                 break;
             };
+            // The settlement may have become final since the member gave its status.
+            if self.settled.is_none() {
+                self.settled =
+                    settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
+                if self.settled.is_some() {
+                    continue;
+                }
+            }
             // The proof may be by the members of a manifest that only the next rounds lead to.
             let is_ahead = matches!(error.downcast_ref(), Some(BadReceipt::LaterManifest));
             if !is_ahead || !self.take_more(true).await? {
@@ -312,7 +320,7 @@ impl Archiver {
             }
             lineage.trust(later.header.reference());
         }
-        let path = |from, to| async move { Ok(once_here(|| client.ancestors(from, to)).await?) };
+        let path = |from, to| fetch_ancestors(client, from, to);
         ensure!(
             lineage.has(last.reference(), path).await?,
             "the member's snapshot {} does not lead to what the members have signed since",

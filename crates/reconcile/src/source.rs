@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, Membership, SnapshotsQuery};
 use headwater_client::{Client, Error};
-use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
+use headwater_format::{Ancestor, AppliedRound, Certificate, Descent, Header, Manifest};
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, Trust, chain::Chain};
@@ -122,7 +122,7 @@ impl Source {
             let (ancestors, later) = match self {
                 Self::Member(client, _) => {
                     let later = recent_certificate(client, manifest).await?;
-                    (once_here(|| client.ancestors(later.number(), to)).await?, later)
+                    (fetch_ancestors(client, later.number(), to).await?, later)
                 }
                 Self::Archive(archive, _) => {
                     let later = archive.last_certificate()?;
@@ -171,6 +171,23 @@ pub async fn fetch_rounds(
     let limit = Some(wanted.unwrap_or(u64::MAX).min(MAX_LIMIT as u64) as usize);
     let wait_ms = waits.then_some(GAP_WAIT_MS);
     once_here(|| client.rounds(SnapshotsQuery { after: Some(after), limit, wait_ms })).await
+}
+
+/// The headers that tie the snapshot `to` to the later one `from`. Not yet checked.
+pub(crate) async fn fetch_ancestors(client: &Client, from: u64, to: u64) -> Result<Vec<Ancestor>> {
+    match client.ancestors(from, to).await {
+        Err(error) if error.code() == Some(ErrorCode::NotHereYet) => {
+            // No more headers reach it, and its word that it has left is no reason to trust former keys.
+            ensure!(
+                client.status().await?.member.membership != Membership::Left,
+                "this firm has left the head, and cannot show that the present members stand behind \
+                 its history: use a present member. If the node is your own, run `headwater archive \
+                 save` with the manifest from before it left and no ledger, and read that archive"
+            );
+            Ok(once_here(|| client.ancestors(from, to)).await?)
+        }
+        fetched => Ok(fetched?),
+    }
 }
 
 /// Asks again for as long as the member may be fetching that history.

@@ -10,6 +10,7 @@ use crate::callers::{NOBODY, Origin};
 use crate::calls::{Calling, Route};
 use crate::consensus::Seat;
 use crate::handover::best;
+use crate::health::Health;
 use crate::interface::Body;
 
 const POSTPONED_ALONE: &str = "this node has no leader, so the order binds only itself, and only \
@@ -114,7 +115,8 @@ impl Replica {
         self.reply(origin, ticket, refusal.map_or(Reply::Accepted, failed));
     }
 
-    /// Asks the node whose history goes furthest back, unless the answer has come from one as good.
+    /// Asks the other node whose history goes furthest back. One that is only as good as the
+    /// answerer still helps if that has the history and cannot read it.
     pub(super) fn recall_if_unsure(&mut self) {
         if self.calls.recalls.has_unasked() {
             let own = (None, self.health());
@@ -124,15 +126,16 @@ impl Replica {
                 Some(Route::Mate { link, .. }) => nodes().find(|it| it.0 == Some(link)),
                 _ => None,
             };
-            let from = answerer.unwrap_or(own).1.history_from;
+            let (answerer, Health { history_from: from, .. }) = answerer.unwrap_or(own);
             // The two histories must leave nothing between them.
             let keeper = nodes()
-                .filter(|(_, it)| it.certified + 1 >= from)
-                .min_by_key(|(_, it)| it.history_from);
-            let keeper =
-                keeper.filter(|(_, it)| it.history_from < from && !mutant("ask-one-history"));
-            for (ticket, request, bytes) in self.calls.recalls.take_unasked(self.now.mono_us) {
-                match keeper {
+                .filter(|(link, it)| *link != answerer && it.certified + 1 >= from)
+                .min_by_key(|(_, it)| it.history_from)
+                .filter(|_| !mutant("ask-one-history"));
+            let unasked = self.calls.recalls.take_unasked(self.now.mono_us);
+            for (ticket, request, bytes, is_gone) in unasked {
+                let needs_more = is_gone || mutant("ask-only-a-longer-history");
+                match keeper.filter(|(_, it)| it.history_from + u64::from(needs_more) <= from) {
                     Some((Some(link), _)) => {
                         self.out.send(link, Body::Recall { ticket, request, bytes })
                     }

@@ -54,6 +54,34 @@ fn every_node_answers_from_the_history_of_the_one_that_keeps_most() {
 }
 
 #[test]
+fn every_node_answers_although_the_leader_cannot_read_its_history() {
+    assert_script_catches("ask-only-a-longer-history", || {
+        let (mut world, payment, saved) = old_group()?;
+        let (leader, _) = roles(&world);
+        world.inject(Fault::ReadErrors { node: leader })?;
+        for node in world.machines(GROUP) {
+            let id = payment.id();
+            assert_eq!(world.reply_to(node, Request::Lookup { id })?, Some(Reply::Lookup(saved)));
+            assert_eq!(world.answer_to(node, &payment)?, saved);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: look-ups wait for a leader whose reads hang")]
+fn a_follower_answers_although_its_leaders_reads_hang() {
+    let (mut world, payment, saved) = old_group().unwrap();
+    let (leader, [follower, _]) = roles(&world);
+    world.nodes[leader].has_hung_history = true;
+    let mut look_up = || world.reply_to(follower, Request::Lookup { id: payment.id() }).unwrap();
+    assert!(
+        (0..5).any(|_| look_up() == Some(Reply::Lookup(saved))),
+        "known issue: look-ups wait for a leader whose reads hang"
+    );
+}
+
+#[test]
 fn a_follower_gets_from_a_peer_the_history_that_its_mates_have_let_go() {
     assert_script_catches("fetch-only-from-mates", || {
         let (mut world, ..) = old_group()?;
