@@ -1,5 +1,7 @@
 //! Statements and archives from a member that lies.
 
+use std::sync::Once;
+
 use headwater_client::api::Condition;
 use headwater_files::ExitKit;
 use headwater_reconcile::{Archive, Archiver};
@@ -197,4 +199,19 @@ async fn a_following_archive_outlasts_the_ledgers_absence_at_the_settlement() {
     archiver.follow().await.unwrap();
     assert_eq!(archiver.finish().unwrap().last, Some(last));
     assert!(folder.join(headwater_files::SETTLEMENT_FILE).exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_following_archive_outlasts_a_settlement_that_comes_while_it_reads() {
+    let net = Net::funded(spec(2)).await;
+    let (last, first_status) = (end_together(&net).await, Once::new());
+    // As after a close in the middle of a round, only the settlement shows the last one saved.
+    let url = relay(honest_url(&net), move |path, _, said| match path {
+        "/v1/status" => first_status.call_once(|| said["condition"] = json!("closing")),
+        _ if path.ends_with("/receipt") => said["holds"] = json!([]),
+        _ => {}
+    });
+    let follow = format!("archive save books --follow --ledger {}", net.plan().ledger_url());
+    assert_eq!(ask(&net, &url.await, &follow).unwrap()["last"], last);
+    assert!(net.folder(member(0)).join("books").join(headwater_files::SETTLEMENT_FILE).exists());
 }

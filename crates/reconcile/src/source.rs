@@ -175,19 +175,16 @@ pub async fn fetch_rounds(
 
 /// The headers that tie the snapshot `to` to the later one `from`. Not yet checked.
 pub(crate) async fn fetch_ancestors(client: &Client, from: u64, to: u64) -> Result<Vec<Ancestor>> {
-    match client.ancestors(from, to).await {
-        Err(error) if error.code() == Some(ErrorCode::NotHereYet) => {
-            // No more headers reach it, and its word that it has left is no reason to trust former keys.
-            ensure!(
-                client.status().await?.member.membership != Membership::Left,
-                "this firm has left the head, and cannot show that the present members stand behind \
-                 its history: use a present member. If the node is your own, run `headwater archive \
-                 save` with the manifest from before it left and no ledger, and read that archive"
-            );
-            Ok(once_here(|| client.ancestors(from, to)).await?)
-        }
-        fetched => Ok(fetched?),
-    }
+    let fetched = once_here(|| client.ancestors(from, to)).await;
+    // No more headers reach it, and its word that it has left is no reason to trust former keys.
+    ensure!(
+        !fetched.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::NotHereYet))
+            || client.status().await?.member.membership != Membership::Left,
+        "this firm has left the head, and cannot show that the present members stand behind its \
+         history: use a present member. If the node is your own, run `headwater archive save` \
+         with the manifest from before it left and no ledger, and read that archive"
+    );
+    Ok(fetched?)
 }
 
 /// Asks again for as long as the member may be fetching that history.

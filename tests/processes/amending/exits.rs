@@ -271,6 +271,33 @@ async fn a_firm_that_left_as_another_joined_gives_receipts() {
 }
 
 #[tokio::test]
+async fn a_leaver_that_cannot_tie_its_history_to_the_present_members_says_how_to_get_it() {
+    let net = Net::funded(spec(2)).await;
+    let paid = net.send(1, 0, 5).await;
+    let _joiner = replace_member_1(&net).await;
+    net.wait_for_status(member(0), |it| it.edition == 1 && it.amendment.is_none()).await;
+    // The close shows the leaver a certificate that links only to rounds which it never saw.
+    for _ in 0..700 {
+        net.send(0, 0, 1).await;
+    }
+    let last = net.send(0, 0, 1).await;
+    net.client(member(0)).unwrap().close(net.plan().manifests[0].head_id()).await.unwrap();
+    let leaver = net.client(member(1)).unwrap();
+    let has_seen_it = || async {
+        anyhow::ensure!(leaver.exit_kit().await?.certificate.number() >= last, "not yet");
+        Ok(())
+    };
+    wait_for(Some(net.member(member(1))), has_seen_it).await.unwrap();
+
+    let refusal = at(&net, 1, "archive save books --manifest next.json").unwrap_err();
+    assert!(refusal.contains("the manifest from before it left"), "{refusal}");
+    let old = net.folder(member(1)).join("manifest.json");
+    let said = at(&net, 1, &format!("archive save own --manifest {}", old.display()));
+    let kept = headwater_reconcile::Archive::open(&net.root().join("own")).unwrap().snapshots();
+    assert!(kept.is_some_and(|it| it.contains(&paid)), "{said:?}");
+}
+
+#[tokio::test]
 async fn a_followed_archive_ends_when_its_firm_has_left() {
     let net = Net::funded(spec(2)).await;
     let (paid, books) = (net.send(1, 0, 5).await, net.root().join("books"));
