@@ -22,6 +22,22 @@ async fn fill(net: &Net, number: usize, output: Output) -> Invalid {
 }
 
 #[tokio::test]
+async fn a_withdrawal_with_an_id_says_that_it_waits_for_a_place() {
+    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    net.ledger_admin().unwrap().set_block_ms(3_600_000).await.unwrap();
+    let withdrawal = Output { to_main_ledger: true, ..Output::new(1, net.address(member(1))) };
+    assert_eq!(fill(&net, 0, withdrawal).await, Invalid::UnpaidListFull);
+    let (home, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let command = format!(
+        "withdraw 5 --id out --no-wait --timeout 10 --key funds.key --journal {} --url {url} \
+         --token-file token --own-member {}",
+        folder.path().display(),
+        net.naming()
+    );
+    assert_fails(&home, &command, "room among the withdrawals");
+}
+
+#[tokio::test]
 async fn dust_and_withdrawals_at_one_member_leave_room_at_the_other() {
     let mut spec = spec(2);
     spec.terms.max_entries = 64;

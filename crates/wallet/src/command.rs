@@ -244,5 +244,20 @@ async fn decide_all(
             progress.note(format_args!("{count} of {} done", requests.len()));
         }
     }
+    update_delays(core, requests, replies).await;
     Ok(())
+}
+
+/// A first reply says only what a request waited for at the start.
+async fn update_delays(core: &Handle, requests: &[Request], replies: &mut [Reply]) {
+    let is_pending = |it: &Reply| it.as_ref().is_ok_and(|it| matches!(it.state, State::Pending(_)));
+    let pending = Vec::from_iter((0..replies.len()).filter(|index| is_pending(&replies[*index])));
+    if pending.is_empty() {
+        return;
+    }
+    let looks = pending.iter().map(|index| requests[*index].to_look()).collect();
+    let tickets = core.request(looks).await.unwrap_or_default();
+    for (index, ticket) in pending.into_iter().zip(tickets).filter(|it| is_pending(&it.1.reply)) {
+        replies[index] = ticket.reply;
+    }
 }

@@ -61,7 +61,7 @@ pub use move_marks::{MarkReader, MoveMark};
 pub use moving::Debt;
 pub use nodes::Node;
 pub use remote::RemoteWallet;
-pub use report::{STOPPED, explain_refusal};
+pub use report::{STOPPED, explain_delay, explain_refusal};
 pub use service::Service;
 pub use succession::Records;
 pub use time::Time;

@@ -211,7 +211,7 @@ pub(crate) fn explain_correction(&Record { ref id, ending, snapshot, .. }: &Reco
     )
 }
 
-fn explain_delay(delay: Delay) -> String {
+pub fn explain_delay(delay: Delay) -> String {
     match delay {
         Delay::CatchingUp => "it waits for the wallet to catch up with the head",
         Delay::StandingBy => "this wallet stands by, so send it to the one that is paying",

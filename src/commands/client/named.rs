@@ -8,7 +8,7 @@ use headwater_client::Journal;
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_format::{self as format, Answer, Rejection, Unit};
 use headwater_wallet::engine::*;
-use headwater_wallet::{Command, STOPPED, Time, UnfitToken, explain_refusal};
+use headwater_wallet::{Command, STOPPED, Time, UnfitToken, explain_delay, explain_refusal};
 use tokio::time::Instant;
 
 use super::Member;
@@ -117,16 +117,15 @@ pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
                 "nothing was paid: a wallet service has ended the id {id} unpaid, so choose another"
             )
         }
-        Ok(State::Pending(Delay::Barred(bar))) => {
+        Ok(State::Pending(Delay::CatchingUp)) | Err(Refusal::CatchingUp | Refusal::Busy) => {
             format!(
-                "there is no outcome yet: {}. {RUN_AGAIN}",
-                explain_refusal(id, &Refusal::Barred(bar))
+                "there is no outcome yet: the head is not saving, or the history of this account or of a \
+             former one cannot be read. {RUN_AGAIN}"
             )
         }
-        Ok(State::Pending(_)) | Err(Refusal::CatchingUp | Refusal::Busy) => format!(
-            "there is no outcome yet: the head is not saving, or the history of this account or of a \
-             former one cannot be read. {RUN_AGAIN}"
-        ),
+        Ok(State::Pending(delay)) => {
+            format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_delay(delay))
+        }
         Err(Refusal::HistoryGone { until_ms }) => format!(
             "history is gone that could show whether {id} was paid by {}. If this payment \
              was first tried after that, say when with --created-at, and keep that for every try",
