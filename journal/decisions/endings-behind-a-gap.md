@@ -11,6 +11,15 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 | An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` for a look, or `saved` for the very order | As for the two above. |
 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
+We then built it: behind a gap the very order confirms nothing, so an undated resend gets the 410 and an older one `stopped`. It takes one condition in `judge_first`. On seeds 71,000,000 to 71,009,999:
+
+| Seeds in which a resend got | Today | With that rule |
+|---|---|---|
+| `saved` for a thief's copy | 304 | 0 |
+| The 410 or `stopped` for the firm's own payment | 2,433 | 3,068 |
+
+So a refusal is possible, and we did not keep it. Half of those seeds have a bold thief, and it still takes a true `saved` from twice as many. A real firm has pruned history far more often than a thief who pays its payees.
+In both pasts the payee has the money, and a caller who is not told so may pay again. Release 0.8.0 also documents that `saved`.
 
 Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
 The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account. It allows `stopped` only for a request with no order.

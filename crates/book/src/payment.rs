@@ -232,8 +232,13 @@ impl Record {
 
     /// The first ending in the book stands. `other` was read after this one.
     pub(crate) fn joined_with(mut self, mut other: Self) -> Self {
-        let mut rivals = std::mem::take(&mut self.rivals);
-        rivals.append(&mut other.rivals);
+        // Both can be the same record, whose rivals must not double each time.
+        let mut rivals = Vec::new();
+        for rival in [&mut self, &mut other].into_iter().flat_map(|it| it.rivals.drain(..)) {
+            if !rivals.contains(&rival) || mutant("wallet-doubles-its-rivals") {
+                rivals.push(rival);
+            }
+        }
         let is_read_again = |it: &Self| (it.spot, it.ending) == (other.spot, other.ending);
         let is_same = is_read_again(&self);
         rivals.retain(|it| !is_read_again(it));

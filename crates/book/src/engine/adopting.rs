@@ -211,6 +211,8 @@ impl<R: Rows> Engine<R> {
                     formers: progress.gone_until_ms.is_none(),
                 };
                 let knows_more = lacks_heir || vouched.with(vouches) != vouched;
+                // Reading that link shows whether an earmark was paid before the sweep.
+                let knows_more = knows_more || self.awaits_own_sweep(source);
                 let is_due = !is_adopted || (knows_more && !mutant("wallet-adopts-nothing"));
                 // A note with no heir says that its writer has the address's key.
                 let heir = heir.or(progress.heir.filter(|_| !self.owns(of.account)));
@@ -231,6 +233,17 @@ impl<R: Rows> Engine<R> {
     pub(super) fn has_live_earmarks(&self, source: Source) -> bool {
         self.sources[source].memos.earmarks.values().any(Earmark::is_live)
             && self.minds_earmarks_of(source)
+    }
+
+    /// One of its accounts may have an earmarked entry left. Another adopter may have been a thief, who
+    /// spent nothing.
+    pub(super) fn awaits_own_sweep(&self, source: Source) -> bool {
+        let progress = &self.sources[source];
+        self.minds_earmarks_of(source)
+            && source.scope().is_some_and(|it| self.owns(it.account))
+            && progress.listed_heir.is_none()
+            && progress.memos.earmarks.values().any(|it| it.fate == Fate::Unknown)
+            && !mutant("wallet-lets-an-adopter-end-its-earmarks")
     }
 
     pub(super) fn earmarked_ids(&self) -> BTreeSet<IdHash> {
@@ -262,8 +275,10 @@ impl<R: Rows> Engine<R> {
                 && !progress.is_swept
                 && self.has_key_of(account)
                 && !mutant("wallet-trusts-the-adopters-sweep");
-            let needs_sweep =
-                has_unspent || may_be_unswept || (may_have_more && !self.is_adopted(source));
+            let needs_sweep = has_unspent
+                || may_be_unswept
+                || self.awaits_own_sweep(source)
+                || (may_have_more && !self.is_adopted(source));
             if !needs_sweep || !self.owns(account) {
                 self.stop_earmarked(source)?;
             } else if !self.has_key_of(account) {

@@ -69,6 +69,7 @@ impl<R: Rows> Engine<R> {
         let (source, expected) = (Source::Memos(of), self.expected_digest());
         let is_adopted = self.adopted_by_snapshot(of).is_some();
         let note = self.frame().adoption.and_then(|it| it.note);
+        let is_unswept = self.awaits_own_sweep(source) && !self.sources[source].is_swept;
         let progress = self.sources.edit(source);
         let is_borne_out = Some(progress.memos.digest) == expected;
         if progress.memos.is_unchecked
@@ -89,7 +90,7 @@ impl<R: Rows> Engine<R> {
             // An adopter with the key has spent all that was left, and this reading has passed that.
             let had_key =
                 progress.was_account || matches!(note, Some(Note::Memos { heir: None, .. }));
-            if had_key && progress.listed_heir.is_none() {
+            if had_key && progress.listed_heir.is_none() && !is_unswept {
                 progress.memos.change_fates(Fate::Unknown, Fate::Over);
             }
             progress

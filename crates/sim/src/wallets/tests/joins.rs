@@ -13,13 +13,17 @@ impl World {
     /// `rent` is cancelled in the side account's book, and looted in the main one, which then adopts it.
     /// The second wallet has a new journal.
     fn after_a_join(seed: u64) -> Verdict<Self> {
+        Self::after_a_join_with(seed, |world| world.pay_as_thief("rent"))
+    }
+
+    fn after_a_join_with(seed: u64, rob: impl Fn(&mut Self) -> Verdict) -> Verdict<Self> {
         let mut world = World::scripted(seed, true)?;
         world.invoice("rent", 5);
         world.start(0, Role::Service, vec![account(SIDE)]);
         assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
         world.wallets[0].engine = None;
         world.feign_adoptions(world.address(MAIN))?;
-        world.pay_as_thief("rent")?;
+        rob(&mut world)?;
         world.rekey(SIDE, Some(world.address(MAIN)))?;
         world.serve(1).map(|()| world)
     }
@@ -86,6 +90,15 @@ fn a_look_gets_the_first_ending_although_a_joined_book_pays_its_id() {
     let reply = World::after_a_join(0).unwrap().look(1, "rent");
     let is_right = reply.is_ok_and(|it| has_ended(Unpaid::Cancelled)(&it));
     assert!(is_right, "known issue: a look reads stopped after a join");
+}
+
+/// So it does here.
+#[test]
+#[should_panic(expected = "known issue: a thief's copy reads saved")]
+fn a_cancellation_stands_against_a_copy_in_a_joined_book() {
+    let copy = |world: &mut World| world.pay_as_ordered(&[owner()], world.address(MAIN), "rent");
+    let reply = World::after_a_join_with(0, copy).unwrap().pay(1, "rent", MAIN);
+    assert!(reply.is_ok_and(|it| !is_saved(&it)), "known issue: a thief's copy reads saved");
 }
 
 #[test]

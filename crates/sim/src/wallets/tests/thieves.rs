@@ -159,6 +159,51 @@ fn what_only_a_disowned_link_adopts_is_adopted_again() {
 }
 
 #[test]
+fn a_thiefs_endings_of_a_pending_id_take_no_more_room_with_each_start() {
+    let story = |seed| {
+        let (mut world, rent) = (World::scripted(seed, true)?, IdHash::of("rent"));
+        world.serve(1)?;
+        world.invoice("rent", 5);
+        world.link_as_thief(world.address(MAIN), Note::Nonce(0))?;
+        world.lose_history();
+        world.link_as_thief(world.address(MAIN), Note::Unpaid(rent, Unpaid::Cancelled))?;
+        world.pay_as_thief("rent")?;
+        world.start(0, Role::Service, world.signers.clone());
+        assert!(is_pending(&world.send(0, "rent", MAIN)?));
+        let mut sizes = Vec::new();
+        for _ in 0..3 {
+            world.serve(0)?;
+            let record = world.engine(0).cache().record(rent).unwrap();
+            sizes.push(headwater_format::encode(&record).len());
+        }
+        require!(W3, sizes[0] == sizes[2], "its record grows: {sizes:?}");
+        world.send(0, "rent", MAIN)
+    };
+    assert_needs("wallet-doubles-its-rivals", Promise::W3, story, has_ended(Unpaid::Stopped));
+}
+
+#[test]
+fn a_thiefs_adoption_does_not_end_an_earmark_that_only_an_old_journal_shows() {
+    let story = |seed: u64| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        let (account, output) = (world.address(MAIN), world.invoice("rent", 5));
+        let payment = world.earmark(&mut past, account, IdHash::of("rent"), &output)?.unwrap();
+        world.wallets[0].disk = world.old_journal(&past, 6, false);
+        world.lose_history();
+        world.upgrade()?;
+        let (of, vouches) = (Scope { head: world.head.id, account }, Vouches::ALL);
+        world.link_as_thief(account, Note::Memos { of, heir: None, digest: None, vouches })?;
+        world.start(0, Role::Service, world.signers.clone());
+        world.send(0, "rent", MAIN).map(drop)?;
+        // The old payment comes before, during or after the wallet's start.
+        world.run_us(seed * seed * 50)?;
+        world.run_now(&payment)?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-lets-an-adopter-end-its-earmarks", Promise::W1, story, is_saved);
+}
+
+#[test]
 fn a_thiefs_adoption_does_not_spare_a_payment_that_an_older_wallet_has_signed() {
     let story = |seed| {
         let mut world = World::scripted(seed, false)?;
