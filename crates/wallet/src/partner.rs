@@ -32,6 +32,8 @@ use turn::{PATIENCE, Partner, Turn};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A full page of sub-accounts needs 20 s at 1 Mbit/s.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// By then a wallet with work has tried its other members, if it has any.
 const LONGEST_IDLE_TURN: Duration = Duration::from_secs(30);
 
@@ -216,19 +218,26 @@ async fn learn_sub_accounts(service: &Arc<ServiceState>) -> Option<()> {
     }
     let (mut had, mut retry) =
         (json!({ "instance": "", "count": 0 }), Retry::new("the partner's sub-accounts", PATIENCE));
+    let mut patience = PATIENCE;
     loop {
         let partner = service.partner()?;
         let learning = async {
             let asking = partner.request(Method::GET, "/v1/sub-account-changes").query(&had);
             let Changes { instance, count, changes } =
-                partner.send(asking.timeout(PATIENCE)).await?;
+                partner.send(asking.timeout(patience)).await?;
             let (service, is_last) = (service.clone(), changes.is_empty());
             spawn_blocking(move || service.sub_accounts.join(changes)).await??;
             anyhow::Ok((json!({ "instance": instance, "count": count }), is_last))
         };
-        let Some((next, is_last)) = retry.check(learning.await).await else { continue };
+        let Some((next, is_last)) = retry.check(learning.await).await else {
+            // A long wait on a dead link would delay the news once it is back.
+            let is_only_slow = status_of(&partner, service.core.members.head).await.is_ok();
+            patience = if is_only_slow { PAGE_TIMEOUT } else { PATIENCE };
+            continue;
+        };
         had = next;
         if is_last {
+            patience = PATIENCE;
             sleep(INTERVAL).await;
         }
     }

@@ -1,5 +1,9 @@
 //! Partners that are in different heads, or of which one cannot pay.
 
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::http::{HeaderMap, StatusCode, Uri};
 use headwater_format::{Address, Output};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -192,4 +196,59 @@ async fn a_standby_takes_over_for_an_order_whose_accounts_key_its_partner_lacks(
     target.send_replace(second.url.lock().unwrap().clone());
     first.crash().await;
     assert_eq!(ending(&first).await["status"], "saved");
+}
+
+/// Stands before a wallet like a slow link: it lets no batch through, and takes 4 s for a list of
+/// sub-accounts. All else passes.
+async fn narrow_gateway(wallet: &Service) -> String {
+    let wallet = wallet.url.lock().unwrap().clone();
+    let http = headwater_http::client_builder(&wallet, None).unwrap().build().unwrap();
+    let relay = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        if uri.path() == "/v1/batches" {
+            return (StatusCode::GATEWAY_TIMEOUT, Bytes::new());
+        }
+        let request = http.request(method, format!("{wallet}{uri}")).headers(headers).body(body);
+        let reply = request.send().await.unwrap();
+        let (status, body) = (reply.status(), reply.bytes().await.unwrap());
+        if String::from_utf8_lossy(&body).contains(r#""subs":"#) {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+        }
+        (status, body)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_for_a_batch_that_does_not_get_through_to_its_partner() {
+    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, &url));
+    config["members"].as_array_mut().unwrap().pop();
+    config["members"][0]["url"] = json!(node.url);
+    config["members"][0]["own"] = json!(true);
+    let first = firm.serve("first", &config, init).await;
+    first.status_when(|it| it["role"] == "paying").await;
+    node.tell(Lie::DropsTransfers);
+    let batch =
+        json!({ "whole": true, "payments": [first.order("bonus", 5), first.order("wage", 5)] });
+    first
+        .until(Method::POST, "/v1/batches?wait_ms=0", &batch, |it| it["payments"].is_array())
+        .await;
+    first.process.stop().await.unwrap();
+    let second = firm.serve("second", &firm.config, init).await;
+    second.pay("rent", 5).await;
+    target.send_replace(narrow_gateway(&second).await);
+    first.restart_with(&beside(&firm.config, &url)).await;
+    assert_eq!(ending(&first).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_copies_a_list_of_sub_accounts_that_is_slow_to_come() {
+    let (firm, subs) = (Firm::start(FUNDS).await, json!({ "subs": [7, 8] }));
+    firm.until(Method::POST, "/v1/sub-accounts", &subs, |it| it["error"].is_null()).await;
+    let config = beside(&firm.config, &narrow_gateway(&firm).await);
+    let second = firm.serve("second", &config, init).await;
+    second.status_when(|it| it["accounts"]["desk"]["sub_accounts"] == 2).await;
 }

@@ -51,7 +51,7 @@ pub struct HandOver {
     taken: HashMap<IdHash, Option<Unpaid>>,
     /// These are tried again once all others have been.
     refused: HashSet<IdHash>,
-    /// Since when it has found fault with each of these, and when it said that those had ended.
+    /// Since when each of these has been sent in vain, and when it said that those had ended.
     unwelcome: HashMap<IdHash, Instant>,
     ended: HashMap<IdHash, Instant>,
 }
@@ -84,7 +84,10 @@ impl HandOver {
                     self.note_refused(&tasks, is_unwelcome);
                     outcome = outcome.and(Err(error.context(tasks[0].id.clone())));
                 }
-                Err(error) => return Err(error.context(tasks[0].id.clone())),
+                Err(error) => {
+                    self.note_lost(&tasks);
+                    return Err(error.context(tasks[0].id.clone()));
+                }
             }
         }
         outcome
@@ -125,6 +128,14 @@ impl HandOver {
                 true => _ = self.unwelcome.entry(task.key).or_insert_with(Instant::now),
                 false => _ = self.unwelcome.remove(&task.key),
             }
+        }
+    }
+
+    /// It keeps its place in line for a while. But a link that carries the status may never carry a batch.
+    fn note_lost(&mut self, tasks: &[Task]) {
+        for task in tasks {
+            let since = self.unwelcome.entry(task.key).or_insert_with(Instant::now);
+            self.refused.extend((since.elapsed() >= LONGEST_REFUSAL).then_some(task.key));
         }
     }
 
