@@ -1,18 +1,20 @@
 # A thief's payment in a joined book stops an id
 
-**Found by** the wallets' simulator, seed 62464700. **Fixed for a resend, and open for a request with no order.**
+**Found by** the wallets' simulator, seed 62464700. **Fixed for a resend once the thief's adoption is disowned, and open otherwise.**
 
 **How it showed.** The resend of an order that had expired read `stopped` at a new journal with all history.
 
-**Cause.** The firm's accounts had two books. The id expired in one, a thief paid itself under that id in the other, and they were then joined.
-The wallet cannot tell which book had the thief. It let a resend decide for the payment, but never against it.
+**Cause.** The firm's accounts had two books. The id expired in one, a thief began the other and paid itself under that id, and they were then joined.
+That looks like two wallets that both used the id. The operator had disowned the thief's adoption, and the wallet made no use of that.
 
-**Fix.** If no payment under the id is the resent order, the earlier ending is true of that order whoever wrote it. So that ending is told and kept, with the payment in `other_payments`.
-The journal then answers as the first book's own would. In particular, the payment's order gets a `conflict`, and is never called unpaid.
+**Fix.** If the link that began the payment's book is disowned, and no payment under the id is the resent order, the earlier ending is told and kept, with the payment in `other_payments`.
+A look does not decide, because the firm's own wallet may have gone on in a book that a thief began.
 
-**What is left.** Until a resend, a look, a cancellation or the list still says `stopped`. [No other status is true in both pasts](../decisions/endings-behind-a-gap.md#two-books-that-were-joined).
+**A first fix was worse than the bug.** It let any other order decide. A model tester joined two honest wallets on real processes, and one mistyped amount turned a paid id into `failed` for good.
 
-**Cost.** If two wallets used one id for different orders, the order that is resent first decides at a new journal, and the other gets a `conflict`. Before, the paid one always did.
+**What is left.** With nothing disowned, or before a resend, the id reads `stopped`. [No other status is true in both pasts](../decisions/endings-behind-a-gap.md#two-books-that-were-joined).
 
-**Tests.** `a_resend_gets_its_own_ending_although_a_joined_book_pays_another_order` has a mutant, and `the_order_that_a_joined_book_has_paid_is_never_called_unpaid` guards the other side.
+**Cost.** After that resend, the payment's own order gets a `conflict`.
+
+**Tests.** `a_resend_gets_its_own_ending_although_a_joined_book_pays_another_order` and `another_order_does_not_fail_an_id_that_one_of_two_honest_books_has_paid` each have a mutant.
 `a_look_gets_the_first_ending_although_a_joined_book_pays_its_id` is expected to fail.

@@ -8,7 +8,7 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 |---|---|---|---|---|
 | A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `saved` | It is true in both, as the payee has that money. The wallet lacks the id's history. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
-| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` for a look, or `saved` for the very order | As for the two above. |
+| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped`, or `saved` for the very order | As for the two above. |
 
 For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
 We then built it: behind a gap the very order confirms nothing, so an undated resend gets the 410 and an older one `stopped`. It takes one condition in `judge_first`. On seeds 71,000,000 to 71,009,999:
@@ -22,7 +22,7 @@ So a refusal is possible, and we did not keep it. Half of those seeds have a bol
 In both pasts the payee has the money, and a caller who is not told so may pay again. Release 0.8.0 also documents that `saved`.
 
 Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
-The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account. It allows `stopped` only for a request with no order.
+The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account.
 
 A fourth excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
 
@@ -40,12 +40,13 @@ In one the id is `cancelled`, and in the other it is `saved`. The links are the 
 
 | Evidence | Verdict |
 |---|---|
-| A resend of another order than the payment's | Used. The unpaid ending is true of that order in both pasts. |
+| A resend of another order than the payment's | Built, and taken back. The unpaid ending is true of that order, but once it is kept, a look calls an honestly paid id `failed`. A mistyped amount did that with no thief. If it is not kept, a final status does not stay. |
+| That resend, and a disowned link that began B | Used. The operator has then said which book had the thief. |
 | The payment spends from A's own account. | Used. A was closed by then, and a wallet that lists A has read it. |
 | The `Rekey` that closed A came before the payment. | Unsound, so we built no question for it. B's wallet goes on paying from its own account until its file lists A. A thief's cancellation in A would then replace that true payment, and its caller would pay again. |
 | The payer was once bound to A. | Used where A's adoption of it is kept. A `Rekey` does not name the book that an account leaves, and a record has only the present one. |
 
-A look has no order, so it gets `stopped`, the only status that is true in both. Disowning the thief's link decides it.
+With no such evidence the id reads `stopped`, the only status that is true in both, or `saved` for the very order. Disowning the thief's payment decides it for every request.
 
 ## Besieged worlds
 

@@ -154,14 +154,14 @@ impl<R: Rows> Engine<R> {
         self.judge_first(key, record, claim)
     }
 
-    /// Of two books that were joined, either may have a thief's ending. If the later one pays another
-    /// order than this, the earlier is true of this order in both cases.
+    /// Of two books that were joined, both may be honest, and neither ending then stands for the id.
+    /// But if a thief has begun the later one, and it pays another order than this, the earlier does.
     fn unpaid_ending_of(&self, order: &Order, payment: &Record) -> Option<Record> {
         let may_be_paid = payment.rivals.iter().chain([payment]).any(|it| it.pays(order))
             || self.pays_unlisted_owner(payment);
         let is_open = payment.is_paid()
             && !payment.is_confirmed
-            && matches!(payment.origin, Origin::Link { .. });
+            && (self.is_in_thiefs_book(payment) || mutant("wallet-lets-any-order-undo-a-payment"));
         if !is_open || may_be_paid || mutant("wallet-stops-an-order-for-another-payment") {
             return None;
         }
@@ -173,7 +173,7 @@ impl<R: Rows> Engine<R> {
         let alone = Record { rivals: Vec::new(), ..payment.clone() };
         let others = payment.rivals.iter().filter(|it| it.spot != first.spot).cloned();
         let (id, rivals) = (payment.id.clone(), [alone].into_iter().chain(others).collect());
-        // The payment's own order is then a conflict, and is never called unpaid.
+        // The payment's own order is then a conflict.
         let order = first.order.clone().or(Some(order.clone()));
         Some(Record { id, order, rivals, ..first })
     }

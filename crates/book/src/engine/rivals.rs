@@ -103,6 +103,13 @@ impl<R: Rows> Engine<R> {
             || record.transfer().is_some_and(|it| self.is_disowned(it))
     }
 
+    /// Whether the link that completed its book's first adoptions is disowned.
+    pub(super) fn is_in_thiefs_book(&self, record: &Record) -> bool {
+        let Some(Source::Book(book)) = self.source_of(record) else { return false };
+        let links = self.sources.get(Source::Memos(book)).and_then(|it| it.adopted_by.get(&book));
+        links.is_some_and(|[first, _]| self.is_disowned(*first))
+    }
+
     /// Whether it reads `stopped` whatever its id's date.
     pub(super) fn is_contested(&self, record: &Record) -> bool {
         !record.is_confirmed

@@ -442,8 +442,7 @@ impl World {
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         let lacks_sweep = self.may_take_memo_for_timely(wallet, id);
-        let lacks_tie =
-            request.action.order().is_none() && self.may_take_books_for_strangers(wallet, id);
+        let lacks_tie = self.may_take_books_for_strangers(wallet, id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];

@@ -11,7 +11,7 @@ impl World {
     }
 
     /// `rent` is cancelled in the side account's book, and looted in the main one, which then adopts it.
-    /// The second wallet has a new journal.
+    /// The second wallet has a new journal, and disowns the thief's adoption.
     fn after_a_join(seed: u64) -> Verdict<Self> {
         Self::after_a_join_with(seed, |world| world.pay_as_thief("rent"))
     }
@@ -23,6 +23,7 @@ impl World {
         assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
         world.wallets[0].engine = None;
         world.feign_adoptions(world.address(MAIN))?;
+        world.disowned.push(world.head.record(world.address(MAIN)).last);
         rob(&mut world)?;
         world.rekey(SIDE, Some(world.address(MAIN)))?;
         world.serve(1).map(|()| world)
@@ -60,6 +61,30 @@ fn a_resend_gets_its_own_ending_although_a_joined_book_pays_another_order() {
     assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
+#[test]
+fn another_order_does_not_fail_an_id_that_one_of_two_honest_books_has_paid() {
+    for from in [MAIN, SIDE] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.invoice("rent", 5);
+            world.start(0, Role::Service, vec![account(SIDE)]);
+            world.wait(2)?;
+            let cancellation = Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled);
+            world.link_as_thief(world.address(SIDE), cancellation)?;
+            world.wallets[0].disk = Default::default();
+            world.start(0, Role::Service, vec![account(MAIN)]);
+            assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+            world.wallets[0].engine = None;
+            world.rekey(SIDE, Some(world.address(MAIN)))?;
+            world.serve(1)?;
+            let other = Order::new(world.address(from), Output::new(8, outsider("payee")));
+            let _ = world.engine(1).request(Request::new("rent".into(), Action::Pay(other)));
+            world.pay(1, "rent", MAIN)
+        };
+        assert_needs("wallet-lets-any-order-undo-a-payment", Promise::W2, story, is_saved);
+    }
+}
+
 /// The payment may have been another wallet's, whose caller must not pay again.
 #[test]
 fn the_order_that_a_joined_book_has_paid_is_never_called_unpaid() -> Verdict {
@@ -85,11 +110,14 @@ fn the_order_that_a_joined_book_has_paid_is_never_called_unpaid() -> Verdict {
 /// A thief's cancellation before the firm's payment looks the same: see
 /// `journal/decisions/endings-behind-a-gap.md`.
 #[test]
-#[should_panic(expected = "known issue: a look reads stopped after a join")]
+#[should_panic(expected = "known issue: an id reads stopped after a join")]
 fn a_look_gets_the_first_ending_although_a_joined_book_pays_its_id() {
-    let reply = World::after_a_join(0).unwrap().look(1, "rent");
+    let mut world = World::after_a_join(0).unwrap();
+    world.disowned.clear();
+    world.serve(1).unwrap();
+    let reply = world.look(1, "rent");
     let is_right = reply.is_ok_and(|it| has_ended(Unpaid::Cancelled)(&it));
-    assert!(is_right, "known issue: a look reads stopped after a join");
+    assert!(is_right, "known issue: an id reads stopped after a join");
 }
 
 /// So it does here.
