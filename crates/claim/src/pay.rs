@@ -86,7 +86,19 @@ pub async fn pay_lists(
         })
     };
     let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
+    let mut erased_at = None;
     let offers = |view: &HeadView| {
+        let mut waiting = view.head.iter().flat_map(|head| head.lists.values());
+        if !waiting.any(|it| list(it.hash).is_some()) {
+            // Whoever brought their snapshot, if it still runs, brings it again within a block or two.
+            ensure!(
+                view.last_final.height <= *erased_at.get_or_insert(view.tip.height),
+                "a rollback has erased the snapshot of the lists of withdrawals {known:?}. Unless the \
+                 head has settled, run `headwater exit` with your newest kit, and then this again"
+            );
+            return Ok(Vec::new());
+        }
+        erased_at = None;
         let offers = guard
             .payout_offers(view, &Knowledge { list, ..Knowledge::of_certificate(None, false) });
         let kept = match view.final_certificate() {

@@ -305,6 +305,62 @@ async fn in_an_open_head_a_claim_fails_until_the_ledger_has_its_list_and_then_ne
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_claim_outlasts_a_rollback_of_its_lists_snapshot_or_says_that_it_is_gone() {
+    use headwater_ledger::{Erased, Flood, Rollback};
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(5));
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    let certificate = firm.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    firm.net.members().for_each(|(_, node)| node.kill());
+    let (key, ledger) = (SecretKey::generate(), firm.net.ledger_client());
+    write_key(&folder.join("claim.key"), &key).unwrap();
+    let own = Address::owner_only(key.public());
+    let coins = admin.faucet(&[Entry::new(501, own), Entry::new(1, own)]).await.unwrap();
+    let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+    let body = Body { fee: 501, operation: Some(sync.into()), ..Body::new(vec![coins[0]], vec![]) };
+    let (sync, url) = (body.sign([&key]), firm.net.plan().ledger_url());
+    let claim = format!(
+        "claim --key claim.key --ledger {url} --manifest manifest.json --lists reports.json"
+    );
+    let bring_the_snapshot = async || {
+        // It keeps out what the nodes had offered.
+        admin.flood(Flood { fee: 500, blocks: 1 }).await.unwrap();
+        ledger.offer(&sync).await.unwrap();
+        admin.mine(1).await.unwrap();
+    };
+    for comes_back in [false, true] {
+        bring_the_snapshot().await;
+        let mut command = tokio::process::Command::new(BINARY);
+        let command = command.args(claim.split(' ')).current_dir(&folder).kill_on_drop(true);
+        let mut claiming = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+        let is_offered = || async {
+            anyhow::ensure!(ledger.info().await?.queued > 0, "nothing is offered");
+            Ok(())
+        };
+        wait_for(None, is_offered).await.unwrap();
+        admin.mine(1).await.unwrap();
+        assert!(on_ledger(&firm, |_| true).await.unpaid_lists.is_empty());
+        admin.roll_back(Rollback::new(2, Erased::Drop)).await.unwrap();
+        if comes_back {
+            // The test passes too if the claim has not seen the rollback by then.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            bring_the_snapshot().await;
+        }
+        while claiming.try_wait().unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            admin.mine(1).await.unwrap();
+        }
+        let ended = claiming.wait_with_output().await.unwrap();
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert_eq!(ended.status.success(), comes_back, "{said}");
+        assert_eq!(said.contains("a rollback has erased"), !comes_back, "{said}");
+    }
+    assert!(on_ledger(&firm, |_| true).await.has_paid_for_good(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_claim_waits_for_a_list_that_a_node_has_only_just_paid() {
     let (firm, payees) = (Firm::prepare(FUNDS).await, payees(5));
     let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
