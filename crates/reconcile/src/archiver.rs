@@ -120,10 +120,21 @@ impl Archiver {
     pub async fn catch_up(&mut self) -> Result<()> {
         self.settled = settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
         let has_settled = self.follow_once().await?;
-        ensure!(
-            has_settled || self.client.status().await?.member.membership != Membership::Left,
-            "this firm has left the head, so the archive ends where all agreed on that: get any later snapshots from a member"
-        );
+        if !has_settled
+            && let status = self.client.status().await?.member
+            && status.membership == Membership::Left
+        {
+            // It shows nothing from the agreement on, so it shows all only if it lacks that.
+            ensure!(
+                status.saved > 0 && self.client.horizon(0).await?.snapshot < status.saved,
+                "this firm has left the head, and its node's records stop short of the agreement on \
+                 that, at snapshot {}: get the rest from its object store or a member",
+                status.saved
+            );
+            bail!(
+                "this firm has left the head, so the archive ends where all agreed on that: get any later snapshots from a member"
+            );
+        }
         let newest = newest_saved(&self.client).await;
         // That has given the member time to see the settlement too.
         if let Some(last) = self.settled.as_ref().map(|it| it.number) {

@@ -5,15 +5,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use headwater_api::{ErrorCode, Membership};
 use headwater_head::{Failure, Reply, last_before_agreement};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::app::App;
 use crate::problem::{Problem, Result};
+
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl App {
     pub fn is_exposed(&self) -> bool {
@@ -25,6 +30,16 @@ impl App {
             true => Err(Problem::new(ErrorCode::NotReady, Failure::Exposed.to_string())),
             false => Ok(()),
         }
+    }
+
+    /// For a firm that has left. On an old or new disk it lacks rounds, and nobody sends it those.
+    pub async fn stops_short_of_leaving(&self, saved: u64) -> bool {
+        let db = self.backend.db.clone();
+        let check = spawn_blocking(move || {
+            saved == 0 || last_before_agreement(&db, saved).is_ok_and(|it| it == saved)
+        });
+        // The status must not wait for a disk, and tells of a slow one by itself.
+        self.is_exposed() && matches!(timeout(DISK_PATIENCE, check).await, Ok(Ok(true)))
     }
 
     /// A horizon reaches no further than [`App::saved`].

@@ -57,6 +57,43 @@ async fn a_firm_that_has_left_shows_its_history_up_to_the_agreement() {
 }
 
 #[tokio::test]
+async fn a_leaver_on_a_backup_from_before_the_agreement_says_that_its_records_stop_short() {
+    let net = Net::funded(spec(3)).await;
+    let (node, data) = (net.member(member(1)), net.data_folder(member(1)));
+    let backup = net.root().join("backup");
+    node.stop().await.unwrap();
+    let copied = std::process::Command::new("cp").arg("-a").args([&data, &backup]).status();
+    assert!(copied.unwrap().success());
+    node.start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    net.send(0, 1, 7).await;
+    let approve = propose(&net, "next.json", "--leave 1");
+    at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
+    at(&net, 2, &approve).unwrap();
+    finish(&net, &approve, 0, 1).await;
+    let is_called_short = async || {
+        let has_left = headwater_client::api::Membership::Left;
+        net.wait_for_status(member(1), |it| it.membership == has_left && it.saved > 0).await;
+        let history = || async {
+            let history = net.client(member(1))?.status().await?.history;
+            anyhow::ensure!(!history.are_figures_old);
+            Ok(history)
+        };
+        let troubles = wait_for(Some(node), history).await.unwrap().troubles;
+        troubles.iter().any(|it| it.contains("stop short"))
+    };
+    assert!(!is_called_short().await);
+
+    node.kill();
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(backup, data).unwrap();
+    node.start().unwrap();
+    let is_short = is_called_short().await;
+    assert_refused(at(&net, 1, "archive save archive"), "stop short");
+    assert!(is_short);
+}
+
+#[tokio::test]
 async fn old_receipts_verify_while_a_firm_with_new_keys_is_leaving() {
     let net = Net::funded(spec(3)).await;
     let paid = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();

@@ -44,6 +44,17 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         _ if app.lacks_data => 0,
         _ => app.gauge.missing_snapshots(&app.backend.db, &member),
     };
+    let may_read = !app.lacks_data && !history.are_figures_old;
+    if member.membership == Membership::Left
+        && may_read
+        && app.stops_short_of_leaving(member.saved).await
+    {
+        history.troubles.push(format!(
+            "its records stop short of the agreement on its leaving, at snapshot {}: make statements \
+             from its object store, an archive or a member",
+            member.saved
+        ));
+    }
     let manifest = app.backend.manifest();
     let card = manifest.at(member.edition).members.get(member.member);
     // A joiner's manifest may not be known to the head yet.
