@@ -15,6 +15,9 @@ A node did the same with a small gain that came just after its turn at 14 blocks
   Offering it only once was not enough: after a shallow rollback it would wait for the last turn, which the next rollback can erase.
 - The last fee goes to a small gain too, as `Settle` has no deadline.
 
+**A slip.** A model tester showed on real processes that this fix let a liar burn all of a watchtower's 112 fees, and then rob its member. We had taken each number of blocks left to come once, but a bought block puts it back to 13.
+A guard now counts its two contests after the safe turn, and `exit` takes only a rise above 13 for a rollback (`bought_blocks_give_no_turn_back`).
+
 **Option not taken.** A node could contest at once for every cent in its last 13 blocks. That costs up to 8 more contests, none of which outlasts every rollback.
 
 **Cost.** Cents that are shown one by one cost `exit` three contests, not two, and a node or watchtower five, not three.

@@ -45,6 +45,9 @@ pub(crate) struct Disputes {
     shown: [FirstContest; SHOWN_TURNS],
     /// The highest rank that was known in time, and is worth a fee. It needs no turn of its own.
     gain_in_time: Option<Rank>,
+    /// With gains that came after the safe turn: one for each block that is still in time. They are
+    /// counted, as a liar can buy a block to have those come again.
+    just_in_time: [FirstContest; (SAFE_TURN_BLOCKS - IN_TIME_BLOCKS) as usize],
 }
 
 impl Disputes {
@@ -56,6 +59,18 @@ impl Disputes {
             let fee = context.fees.dispute_fee;
             offering.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
         }
+    }
+
+    fn note_gain(&mut self, rank: Rank, blocks_left: u64, on_ledger: &HeadOnLedger) {
+        if blocks_left < IN_TIME_BLOCKS || self.gain_in_time >= Some(rank) {
+            return;
+        }
+        if blocks_left < SAFE_TURN_BLOCKS {
+            let unused = self.just_in_time.iter_mut().find(|it| !it.is_on_chain(on_ledger));
+            let Some(first) = unused else { return };
+            first.0.get_or_insert(rank);
+        }
+        self.gain_in_time = Some(rank);
     }
 
     fn due(&mut self, context: &Context, offering: &Offering) -> Option<Operation> {
@@ -84,8 +99,8 @@ impl Disputes {
         let certificate = higher?;
         let headers = [&on_ledger.certificate.header, &certificate.header];
         let is_gain = may_be_worth_a_fee(headers, context, offering);
-        if is_gain && blocks_left >= IN_TIME_BLOCKS {
-            self.gain_in_time = Some(certificate.rank());
+        if is_gain {
+            self.note_gain(certificate.rank(), blocks_left, on_ledger);
         }
         // The last fee waits for as long as is safe, as more fuel or a better certificate may come.
         // But `Settle` has no deadline, and anyone can pay for it, while a gain is lost for good.

@@ -66,6 +66,9 @@ pub struct Forecast {
     pub pages_unpaid: u64,
     /// Likewise for lists of withdrawals.
     pub lists_unpaid: usize,
+    /// The one that a contest must beat.
+    #[serde(skip)]
+    pub on_ledger: Certificate,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -229,6 +232,7 @@ impl Exit {
         let member = manifest.at(header.edition()).member_funded_by(&self.funds);
         Some(Forecast {
             head: header.head,
+            on_ledger: on_ledger.certificate.clone(),
             member,
             phase: describe(view),
             snapshot: header.number,

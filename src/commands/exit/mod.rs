@@ -81,9 +81,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 "this closes the head for every member, for good: add --yes to go ahead"
             );
         }
-        let (mut reported, blocks_left) = (None, watch::Sender::new(forecast.blocks_until_paid));
+        let (mut reported, tip) = (None, watch::Sender::new(forecast.clone()));
         let report = |now: &Forecast| {
-            blocks_left.send_replace(now.blocks_until_paid.saturating_sub(1));
+            tip.send_replace(now.clone());
             let news =
                 (now.phase.clone(), now.blocks_until_final / REPORT_BLOCKS, now.fuel < now.fees);
             if reported.replace(news.clone()) != Some(news) {
@@ -101,7 +101,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let paid = tokio::select! {
             paid = exit.run(search.subscribe(), report) => paid?,
-            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, blocks_left.subscribe()) => never,
+            never = search.keep_asking(&known, tip.subscribe()) => never,
         };
         print_payout(&paid, search.highest_seen(), out);
         Ok(())

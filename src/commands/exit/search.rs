@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use headwater_client::Client;
-use headwater_format::{Certificate, Gain, Manifest, PublicKey};
+use headwater_format::{Certificate, Gain, Manifest};
 use headwater_guard::supersedes;
 use headwater_http::{ServiceUrl, Token};
-use headwater_tower::{Best, KnownManifest, TowerClient};
+use headwater_tower::{Best, Forecast, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
@@ -137,22 +137,28 @@ impl Search {
     /// A certificate that turns up during the window still counts, in its source's [`Turns`].
     pub async fn keep_asking(
         &self,
-        (member, known): (PublicKey, &KnownManifest),
-        block_ms: u64,
-        mut blocks_left: watch::Receiver<u64>,
+        known: &KnownManifest,
+        mut tip: watch::Receiver<Forecast>,
     ) -> ! {
-        let heed = |source: &Source, blocks_left| {
+        let block_ms = tip.borrow().block_ms;
+        let heed = |source: &Source, now: &Forecast| {
+            let (member, blocks_left) =
+                (now.paid_to.owner, now.blocks_until_paid.saturating_sub(1));
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
             let manifest = known.get();
             let terms = manifest.terms;
             source.turns.update(|turns| turns.at(blocks_left));
+            let best = self.best();
+            let beaten = if best.outranks(Some(&now.on_ledger)) { &best } else { &now.on_ledger };
+            // It keeps its turn, in case a rollback lowers the ledger's.
+            if !shown.outranks(Some(beaten)) {
+                return;
+            }
             let gain = match shown.header.last {
                 // It settles the head at once, with no contest.
                 true => Gain::OverFee,
-                false => {
-                    manifest.gain(&member, [&self.best().header, &shown.header], terms.dispute_fee)
-                }
+                false => manifest.gain(&member, [&beaten.header, &shown.header], terms.dispute_fee),
             };
             if let Some(turns) = source.turns.get().take(gain, &terms, blocks_left)
                 && self.found.consider(shown).unwrap_or(false)
@@ -160,7 +166,7 @@ impl Search {
                 source.turns.set(turns);
             }
         };
-        let latest = blocks_left.clone();
+        let latest = tip.clone();
         let keep_asking = async |source: &Source| {
             loop {
                 tokio::time::sleep(Duration::from_millis(block_ms)).await;
@@ -170,14 +176,14 @@ impl Search {
                         *shown = Some(new);
                     }
                 }
-                heed(source, *latest.borrow());
+                heed(source, &latest.borrow());
             }
         };
         // Turns come with the blocks, so that no slow source makes another miss one.
         let follow_blocks = async {
-            while blocks_left.changed().await.is_ok() {
+            while tip.changed().await.is_ok() {
                 self.found.learn(&known.get());
-                self.sources.iter().for_each(|source| heed(source, *latest.borrow()));
+                self.sources.iter().for_each(|source| heed(source, &latest.borrow()));
             }
         };
         tokio::join!(join_all(self.sources.iter().map(keep_asking)), follow_blocks);

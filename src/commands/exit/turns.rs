@@ -13,8 +13,12 @@ const LAST_TURN: u64 = 4;
 pub struct Turns([Option<u64>; 3]);
 
 impl Turns {
-    /// A rollback that winds the window back also gives back its later turns.
+    /// A rollback that winds the window back also gives back its later turns. A bought block
+    /// winds it back as far as the unbroken run, and erases no contest.
     pub fn at(self, blocks_left: u64) -> Self {
+        if blocks_left <= UNBROKEN_RUN_BLOCKS {
+            return self;
+        }
         Self(self.0.map(|turn| turn.filter(|&left| left >= blocks_left)))
     }
 
@@ -84,6 +88,12 @@ mod tests {
                 assert_eq!(contests_at((1..=180).rev(), gain), [90, 15, 4]);
             }
         }
+    }
+
+    #[test]
+    fn bought_blocks_give_no_turn_back() {
+        let blocks = (0..20).flat_map(|_| (1..=UNBROKEN_RUN_BLOCKS).rev());
+        assert_eq!(contests_at(blocks, |_| Gain::Small), [13, 12, 4]);
     }
 
     #[test]

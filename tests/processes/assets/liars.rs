@@ -105,6 +105,54 @@ async fn contests_for_cents() -> u128 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit() {
+    let Market { net, folder, .. } = &Market::new().await;
+    let client = net.client(member(1)).unwrap();
+    let old = client.exit_kit().await.unwrap();
+    old.write(&folder.join("old.json")).unwrap();
+    net.send(1, 0, DEPOSIT / 2).await;
+    let stale = client.exit_kit().await.unwrap().certificate;
+    net.send(0, 1, DEPOSIT / 2).await;
+    let newest = client.exit_kit().await.unwrap();
+    net.members().for_each(|(_, process)| process.kill());
+    let (number, is_shown) = (newest.certificate.number(), Arc::new(AtomicBool::new(false)));
+    let shows = is_shown.clone();
+    let answer = async move || Json(if shows.load(SeqCst) { newest.clone() } else { old.clone() });
+    let url = serve(Router::new().route("/v1/exit-kit", get(answer))).await;
+
+    let (ledger, admin) = (net.ledger_client(), net.ledger_admin().unwrap());
+    // The command takes its pace from the ledger at its start. The flood keeps the window from running.
+    admin.flood(headwater_ledger_net::Flood { fee: u64::MAX, blocks: u64::MAX }).await.unwrap();
+    let exit = format!(
+        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --ledger {2} \
+         --ask-node {url},{1}/token",
+        folder.display(),
+        net.folder(member(1)).display(),
+        net.plan().ledger_url()
+    );
+    let exit = background(&Vec::from_iter(exit.split_whitespace()), &folder.join("exit.log"));
+    wait_for_log(&exit, "blocks to go").await;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    admin.flood(Default::default()).await.unwrap();
+    let mine_until = async |number: u64| {
+        let is_there = || async {
+            if ledger.info().await?.queued > 0 {
+                admin.mine(1).await?;
+            }
+            let head = ledger.head(net.plan().manifests[0].head_id()).await?.unwrap();
+            anyhow::ensure!(head.certificate.number() >= number, "it is not offered");
+            Ok(head.blocks_left.unwrap())
+        };
+        wait_for(Some(&exit), is_there).await.unwrap()
+    };
+    let stale_number = stale.number();
+    net.close_with(member(0), stale).await.unwrap();
+    mine_until(stale_number).await;
+    is_shown.store(true, SeqCst);
+    assert!(!net.plan().spec.terms.is_second_half(mine_until(number).await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_claim_finds_the_page_that_a_member_denies() {
     let market @ Market { net, folder, .. } = &Market::new().await;
     let owners =

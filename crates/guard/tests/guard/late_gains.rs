@@ -3,7 +3,7 @@
 use headwater_format::Phase;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_guard::Guard;
-use headwater_ledger::{Erased, Rollback};
+use headwater_ledger::{Erased, Flood, Rollback, testkit};
 
 use crate::world::{EUR, WINDOW, World};
 
@@ -90,5 +90,30 @@ fn cents_that_come_too_late_for_that_wait_for_the_last_turn() {
         };
         let contests = Vec::from_iter((1..=WINDOW).rev().filter(has_contest));
         assert_eq!(contests, [WINDOW / 2, 14, 13, 12, 3]);
+    }
+}
+
+#[test]
+fn bought_blocks_that_bring_those_two_blocks_back_earn_no_more_contests() {
+    for is_tower in [false, true] {
+        let mut world = closed(is_tower);
+        let (mut contests, mut bought) = (0, 0);
+        while blocks_left(&world) > 0 {
+            // The first keeps the unbroken run from being complete.
+            if bought < 20 && blocks_left(&world) == if bought == 0 { 16 } else { 11 } {
+                world.ledger.set_flood(Flood { fee: testkit::terms().dispute_fee + 1, blocks: 1 });
+                bought += 1;
+            }
+            if blocks_left(&world) >= 3 {
+                show_a_cent(&mut world);
+            }
+            let before = world.ledger.head(world.heads[0].script.id).unwrap().certificate.number();
+            world.step();
+            let after = world.ledger.head(world.heads[0].script.id).unwrap().certificate.number();
+            contests += u64::from(after > before);
+        }
+        assert_eq!((bought, contests), (20, 5));
+        world.run_until(1, World::are_all_settled);
+        world.assert_all_paid_by_best();
     }
 }

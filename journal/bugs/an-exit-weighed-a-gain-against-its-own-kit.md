@@ -1,0 +1,11 @@
+# `exit` weighed a gain against its own kit, and not the ledger's snapshot
+
+**Found by** a model tester, on real processes, with a stand-in for a node.
+
+**How it showed.** A member owned 50,000,000 in its old kit and in the newest snapshot, and 1 in between, where a cheat closed. A source showed two certificates below the ledger's, and then the newest. `exit` never contested, and was paid 1.
+
+**Cause.** Against its own best, the newest gained nothing, and so needed a turn. The two before had used those up, though they cost no fee.
+
+**Fix.** A gain is measured from the higher of its own best and the ledger's certificate. One that is below that takes no turn, and is weighed again at each block.
+
+**Test.** `an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit`.
