@@ -16,6 +16,8 @@ Only a move sees the balances, so it notes them in the old journals, where a sta
 
 One case differs from the exact answer: a sub-account that no given journal had opened, and that a command emptied with no id. It gets no gap.
 
+A model tester found that the first version kept the false 410 for an account with a former address, of which it knew nothing (`a_former_address_puts_no_gap_into_a_new_sub_accounts_feed`).
+
 **Cost.** One more pass over the old journal's records, and 4 bytes for each old sub-account.
 
 **Tests.** `a_sub_account_that_is_opened_after_a_move_has_no_gap` and `a_sub_account_that_had_money_has_a_gap_though_no_given_journal_had_opened_it`.

@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, bail};
-use headwater_book::Signer;
 use headwater_format::Address;
 
 use crate::earlier_heads::Version;
-use crate::{Due, EarlierHeads, MarkReader, Setup};
+use crate::{Due, EarlierHeads, MarkReader, Setup, keys};
 
 impl Setup {
     /// Only a mark keeps a later move from passing over this head, and paying its ids again.
@@ -59,6 +58,26 @@ impl Setup {
         earlier.write(&self.journal)
     }
 
+    /// For a wallet that starts. A key may have been given up since the move, and before any wallet had
+    /// used it here. One that changes later is as in any head.
+    pub(crate) fn hold_feeds_of_new_keys(&self) -> Result<()> {
+        if keys::has_run(&self.journal)? {
+            return Ok(());
+        }
+        let mut earlier = EarlierHeads::read(&self.journal)?;
+        let mut new = self.keys();
+        new.retain(|account, key| {
+            ![account.account, Some(account.owner)].contains(&Some(*key))
+                && earlier.due.iter().any(|it| it.account == *account)
+                && !earlier.checked.contains_key(account)
+        });
+        if new.is_empty() {
+            return Ok(());
+        }
+        earlier.held.extend(new.keys());
+        earlier.write(&self.journal)
+    }
+
     /// As [`Self::require_no_early_spend`], for a journal that a wallet may use before the next run.
     pub async fn check_or_hold_feed(&self, account: Address, has_moved: bool) -> Result<()> {
         let outcome = self.require_no_early_spend(account, has_moved).await;
@@ -86,17 +105,13 @@ pub(crate) struct FeedStart {
     journal: PathBuf,
     account: Address,
     feed_from: Option<u64>,
-    /// The wallet's file has another key than the account's first.
-    has_new_key: bool,
     /// None in place of a snapshot holds the feed.
     known: Mutex<Option<(Option<Version>, Option<u64>)>>,
 }
 
 impl FeedStart {
-    pub fn new(journal: &Path, signer: &Signer, feed_from: Option<u64>) -> Self {
-        let (account, key) = (signer.address, signer.key.public());
-        let has_new_key = key != account.owner && Some(key) != account.account;
-        Self { journal: journal.into(), account, feed_from, has_new_key, known: Mutex::default() }
+    pub fn new(journal: &Path, account: Address, feed_from: Option<u64>) -> Self {
+        Self { journal: journal.into(), account, feed_from, known: Mutex::default() }
     }
 
     /// It fails until the move of the account's owner has looked. A move can open or hold it while the
@@ -119,8 +134,7 @@ impl FeedStart {
 
     fn read(&self) -> Result<Option<u64>> {
         let (account, earlier) = (self.account, EarlierHeads::read(&self.journal)?);
-        let is_replaced =
-            |it: &Due| it.account == account && (it.key != account.account || self.has_new_key);
+        let is_replaced = |it: &Due| it.account == account && it.key != account.account;
         let waits = earlier.held.contains(&account) || earlier.due.iter().any(is_replaced);
         Ok(earlier.checked.get(&account).copied().or((!waits).then_some(0)))
     }

@@ -24,6 +24,8 @@ pub struct EarlierHeads {
     pub(crate) formers: Vec<Address>,
     /// The accounts that the file had then. They are older than this head.
     pub(crate) accounts: Vec<Address>,
+    /// The former addresses that the file had then.
+    pub(crate) listed_formers: Vec<Address>,
     pub due: Vec<Due>,
     /// The accounts whose keys a move has checked, each with the first snapshot of its feed.
     pub(crate) checked: BTreeMap<Address, u64>,

@@ -4,6 +4,7 @@
 //! One thread runs the engine, and two write its journal. They work in batches, and nothing
 //! leaves before the batch's orders are on disk.
 
+mod adopter;
 mod archives;
 mod arrival;
 mod callers;
@@ -49,6 +50,7 @@ mod turns;
 mod verifier;
 mod webhook;
 
+pub use adopter::adopter_in;
 pub use claims::keep_formers;
 pub use command::{Command, UnfitToken};
 pub use config::Setup;

@@ -10,7 +10,9 @@ use headwater_files::Found;
 use headwater_format::{Address, Entry, HeadId};
 
 use crate::init::Legacy;
-use crate::{Due, Journal, Outlook, Pockets, Records, Setup, doubled, keys};
+use crate::{
+    Due, EarlierHeads, Journal, Outlook, Pockets, Records, Setup, adopter_in, doubled, keys,
+};
 
 const PAST_FILE: &str = "past";
 const LOADS_FILE: &str = "loads";
@@ -140,6 +142,7 @@ impl Setup {
             if new.folders.iter().all(|it| old.folders.contains(it))
                 && books.all(|it| old.accounts.contains(&it) || !new.accounts.contains(&it))
                 && (new.is_stale || !old.is_stale)
+                && !(new.folders == old.folders && self.has_dropped_a_former()?)
             {
                 self.note_later_run(&legacy.due, credited)?;
                 return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
@@ -153,8 +156,18 @@ impl Setup {
         }
         if exists {
             Journal::unmake(&self.journal)?;
+            crate::adopter::write(&self.journal, None)?;
         }
         self.make_journal(legacy, self.is_first_in_head().await)
+    }
+
+    /// A journal goes on listing what it has once listed, such as a book that this address's thief has
+    /// begun. That can hold up the adoption for good.
+    fn has_dropped_a_former(&self) -> Result<bool> {
+        let (listed, before) = (self.listed(), EarlierHeads::read(&self.journal)?.listed_formers);
+        Ok(before.iter().any(|it| !listed.contains(it))
+            && !keys::has_run(&self.journal)?
+            && adopter_in(&self.journal)?.is_none())
     }
 
     /// Each load is the accounts that share a deposit. Once noted it stays as it is, so a change to

@@ -39,6 +39,7 @@ pub struct Service {
     sub_accounts: SubAccounts,
     readers: Readers,
     backlog: Backlog,
+    has_old_ids: bool,
 }
 
 impl Service {
@@ -46,6 +47,7 @@ impl Service {
         let (by_name, listed) = (setup.addresses(), setup.listed());
         let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
         setup.require_mark().await?;
+        setup.hold_feeds_of_new_keys()?;
         let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
             path,
@@ -60,14 +62,17 @@ impl Service {
             feed_starts,
             remotes,
         } = setup;
+        let mut has_old_ids = false;
         for (name, signer) in &mut signers {
             let is_new = new_accounts.contains(name);
             // Its cache may just have been set aside.
-            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&folder, signer)?;
+            let lacks_ids = crate::moving::lacks_ids_of(&folder, signer)?;
+            signer.lacks_old_ids = !is_new && lacks_ids;
+            has_old_ids |= earlier.settled_ms > 0 && !lacks_ids;
             earlier.drop_old_since(signer, is_new);
         }
         let account = |(name, signer): (&String, &Signer)| {
-            let start = FeedStart::new(&folder, signer, feed_starts.get(name).copied());
+            let start = FeedStart::new(&folder, signer.address, feed_starts.get(name).copied());
             (name.clone(), Account::new(signer, head, start))
         };
         let accounts = signers.iter().map(account).collect();
@@ -120,6 +125,7 @@ impl Service {
             path,
             readers,
             backlog: earlier.backlog,
+            has_old_ids,
             folder,
             accounts,
             named_payees,
@@ -173,6 +179,7 @@ impl Service {
             tokio::select! {
                 () = server.serve(router, shutdown) => last_keys::note(&service, &self.folder).await.map(drop),
                 failed = last_keys::note_at_end(&service, &self.folder) => failed,
+                failed = crate::adopter::note(&service.core, &self.folder), if self.has_old_ids => failed,
                 () = partnering => has_ended("following its partner"),
                 () = posting => has_ended("posting to its webhook"),
                 _ = crate::lapses::take_back_all(&service) => has_ended("taking back offers"),

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use headwater_format::{Account, Address, HeadId, Rekey, SecretKey};
-use headwater_wallet::{Adoption, Setup};
+use anyhow::{Context, Result, ensure};
+use headwater_format::{Account, Address, Rekey, SecretKey};
+use headwater_wallet::{Adoption, Setup, adopter_in};
 use tokio::time::{Instant, sleep};
 
 use crate::commands::client::{HEAD_TIMEOUT, Member, within};
@@ -18,29 +18,19 @@ const PAUSE: Duration = Duration::from_millis(250);
 pub async fn bind_to_old_ids(
     setup: &Setup,
     (member, owner): (&Member, &SecretKey),
-    old_head: HeadId,
     accounts: Vec<Address>,
 ) -> Result<()> {
-    let adoption = setup.adopt_old_ids(Some(owner), HEAD_TIMEOUT).await?;
-    if accounts.is_empty() {
-        return Ok(());
-    }
-    let deadline = Instant::now() + WALLET_PATIENCE;
-    let book = loop {
-        match (&adoption, adopter(setup, member, old_head, &adoption).await?) {
-            (_, Some(book)) => break book,
-            (Adoption::Failed(why), None) => bail!(
+    let book = match setup.adopt_old_ids(Some(owner), HEAD_TIMEOUT).await? {
+        _ if accounts.is_empty() => return Ok(()),
+        Adoption::Done(book) => book,
+        Adoption::LeftToWallet => wallets_book(setup, member).await?,
+        // Another owner's run may have had the key that this one lacks.
+        Adoption::Failed(why) => noted_book(setup, member).await?.with_context(|| {
+            format!(
                 "this run moved nothing, as the new book has not adopted the old ids, so a command \
                  could pay one again: {why}. Then run the same command again"
-            ),
-            _ => ensure!(
-                Instant::now() < deadline,
-                "this run moved nothing, as the wallet that has run on this journal has not adopted the \
-                 old ids, so a command could pay one again. Run this again once it is `paying`. Or stop \
-                 it, and name a new `journal` in its file"
-            ),
-        }
-        sleep(PAUSE).await;
+            )
+        })?,
     };
     for account in accounts {
         bind((member, owner), account, book).await?;
@@ -48,25 +38,26 @@ pub async fn bind_to_old_ids(
     Ok(())
 }
 
-/// The book of one of the wallet's accounts that has adopted the old ids.
-async fn adopter(
-    setup: &Setup,
-    member: &Member,
-    old_head: HeadId,
-    adoption: &Adoption,
-) -> Result<Option<Address>> {
-    let mut seen = Vec::new();
-    for account in setup.addresses().into_values() {
-        let book = record(member, account).await?.book;
-        let Some(book) = book.filter(|it| !seen.contains(it)) else { continue };
-        if *adoption == Adoption::Done
-            || within(HEAD_TIMEOUT, setup.has_adopted(&member.client, book, old_head)).await?
-        {
-            return Ok(Some(book));
+/// The one that the journal shows to have adopted the old ids, unless it has been closed since.
+async fn noted_book(setup: &Setup, member: &Member) -> Result<Option<Address>> {
+    let Some(book) = adopter_in(&setup.journal)? else { return Ok(None) };
+    Ok(record(member, book).await?.book.filter(|it| *it == book))
+}
+
+async fn wallets_book(setup: &Setup, member: &Member) -> Result<Address> {
+    let deadline = Instant::now() + WALLET_PATIENCE;
+    loop {
+        if let Some(book) = noted_book(setup, member).await? {
+            return Ok(book);
         }
-        seen.push(book);
+        ensure!(
+            Instant::now() < deadline,
+            "this run moved nothing, as the wallet that has run on this journal has not shown that its \
+             book has the old ids, so a command could pay one again. Restart it, and run this again \
+             once it is `paying`. Or stop it, and name a new `journal` in its file"
+        );
+        sleep(PAUSE).await;
     }
-    Ok(None)
 }
 
 async fn bind(

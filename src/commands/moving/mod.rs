@@ -171,8 +171,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         };
         if is_due {
             setup.check_or_hold_feed(account, has_moved).await?;
-            checked.push(account);
         }
+        checked.extend((is_due || has_moved).then_some(account));
     }
     setup.open_feeds(&checked)?;
 
@@ -199,7 +199,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     deposit::in_time(Instant::now() + ledger_patience, placing).await?;
     setup.note_marks()?;
     let funded = debts.iter().flat_map(|it| &it.accounts).filter(|it| unmoved.contains(it));
-    binding::bind_to_old_ids(setup, (&member, &key), old_head, funded.copied().collect()).await?;
+    binding::bind_to_old_ids(setup, (&member, &key), funded.copied().collect()).await?;
     for debt in debts {
         carrier.carry(debt.balances).await?;
         for account in debt.accounts {

@@ -1,13 +1,17 @@
 //! No move funds an account from which a command could pay an old id again, whichever key is missing.
 
 use std::path::Path;
+use std::time::Duration;
 
-use headwater_format::{Address, Output, SecretKey};
+use headwater_files::read_key;
+use headwater_format::{Address, Answer, Link, Output, SecretKey, TransferId, encode};
 use headwater_wallet::Time;
+use headwater_wallet::engine::{Note, Scope};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::firm::Firm;
-use super::later_heads::new_key;
+use super::later_heads::{firm_with_heads, new_key};
 use super::moves::ended;
 use super::next_heads::NEXT;
 use super::unfinished_moves::*;
@@ -99,5 +103,57 @@ async fn an_account_is_not_funded_on_the_word_of_a_wallet_that_has_only_started(
     assert_fails(&wallet.home, &command, "name a new `journal`");
     config["journal"] = json!("new-journal");
     run(&firm.home_with("new", &config), &command);
+    assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
+}
+
+/// Binds the account to a book of the thief's in the next head.
+async fn steal(firm: &Firm, (account, stolen): (Address, &SecretKey), note: Vec<u8>) {
+    let thief = SecretKey::generate();
+    let link = Link::new(Address::owner_only(thief.public()), account, note);
+    let body = link.into_body(firm.head(1), TransferId::default(), Vec::new(), Vec::new());
+    let (client, link) = (firm.net.client(NEXT).unwrap(), encode(&body.sign([&thief, stolen])));
+    let answer = client.deliver(&link, Instant::now() + Duration::from_secs(60)).await;
+    assert!(matches!(answer.unwrap(), Answer::Saved { .. }));
+}
+
+#[tokio::test]
+async fn a_thiefs_note_does_not_stand_for_the_adoption() {
+    let (firm, till, payee) = firm_that_has_paid(0).await;
+    let stolen = read_key(&firm.folder.path().join("desk.key")).unwrap();
+    let of = Scope { head: firm.head(0), account: payee };
+    let note = Note::Book { of, last: Some(TransferId::default()) };
+    steal(&firm, (firm.account, &stolen), note.bytes()).await;
+    let home = firm.home_with("next", &firm.config_in(1));
+    assert_fails(&home, &firm.move_from(0, "first"), "has not adopted the old ids");
+    let proof = firm.net.client(NEXT).unwrap().account(&till).await.unwrap();
+    assert_eq!(proof.account.record.and_then(|it| it.book), None);
+}
+
+#[tokio::test]
+async fn a_move_goes_on_once_a_stolen_former_address_has_left_the_file() {
+    let (mut firm, stolen) = (firm_with_heads(2).await, SecretKey::generate());
+    let (plain, former) = (firm.config_in(1), Address::owner_only(stolen.public()));
+    firm.config["accounts"]["desk"]["former"] = json!([former]);
+    firm.restart_with(&firm.config).await;
+    firm.pay("invoice", 100).await;
+    wind_up(&firm, &firm, 0).await;
+    steal(&firm, (former, &stolen), Vec::new()).await;
+    let (home, command) = (firm.home_with("next", &firm.config_in(1)), firm.move_from(0, "first"));
+    assert_fails(&home, &command, "take that out of the file");
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&plain).unwrap()).unwrap();
+    run(&home, &command);
+    assert_not_paid_again(&firm, (firm.account, "desk.key"), firm.payee);
+}
+
+#[tokio::test]
+async fn a_move_goes_on_once_its_wallet_has_adopted_the_old_ids() {
+    let (firm, _, payee) = firm_that_has_paid(0).await;
+    let (config, command) = (firm.config_in(1), firm.move_from(0, "first"));
+    let early = firm.home_with("early", &config);
+    interrupt_after_mark(&firm, &early, &command).await;
+    let take = |to: &Path| std::fs::rename(early.join("journal"), to.join("journal")).unwrap();
+    let wallet = firm.serve("next", &config, take).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    run(&wallet.home, &command);
     assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
 }

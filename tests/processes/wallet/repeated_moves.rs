@@ -87,3 +87,18 @@ async fn a_later_run_can_vouch_for_an_accounts_income() {
     let page = first_page(&firm.serve("next", &firm.config_in(1), twice).await, "").await;
     assert!(page["payments"].is_array(), "{page}");
 }
+
+#[tokio::test]
+async fn a_new_key_stops_no_feed_once_the_wallet_has_run() {
+    let (firm, till) = firm_of_two_owners(2).await;
+    wind_up(&firm, &firm, 0).await;
+    let (command, owner) = (firm.move_from(0, "first"), second_owners_key(&firm));
+    let mut config = firm.config_in(1);
+    let wallet = firm.serve("next", &config, |home| _ = run(home, &command)).await;
+    run(&firm.home_with("elsewhere", &config), &command.replace(&firm.owner_key(), &owner));
+    let key = new_key(&firm, "new.key").public();
+    firm.run_in(1, &format!("rekey {till} --new-key {key} --key {owner}")).unwrap();
+    config["accounts"]["till"] = json!({ "key": "../new.key", "address": till });
+    wallet.restart_with(&config).await;
+    assert!(!is_held(&wallet).await);
+}

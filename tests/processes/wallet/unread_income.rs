@@ -2,7 +2,7 @@
 
 use headwater_devnet::wait_for;
 use headwater_files::{Readers, read_json, write_new};
-use headwater_format::Output;
+use headwater_format::{Address, Output, SecretKey};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -448,4 +448,20 @@ async fn a_widened_cursor_is_not_let_past_a_gap() {
 async fn another_feeds_cursor_is_not_let_past_a_gap() {
     let (_firm, wallet, cursor) = narrow_reader().await;
     assert_one_gap(&wallet, "sub=7", &cursor).await;
+}
+
+#[tokio::test]
+async fn a_former_address_puts_no_gap_into_a_new_sub_accounts_feed() {
+    let (mut firm, mut config, _) = firm_of_two_heads().await;
+    let former = Address::owner_only(SecretKey::generate().public());
+    config["accounts"]["desk"]["former"] = json!([former]);
+    firm.config["accounts"] = config["accounts"].clone();
+    firm.restart_with(&firm.config).await;
+    firm.pay("after-the-start", 1).await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
+    let page = first_page(&next, "?sub=8").await;
+    assert!(page["payments"].is_array(), "{page}");
 }

@@ -4,27 +4,25 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_book::{Config, Effects, Links, Note, Role, Signer, Standing, Task};
-use headwater_client::Client;
-use headwater_format::{Address, HeadId, SecretKey};
+use headwater_book::{Bar, Config, Effects, Role, Signer, Standing, Task};
+use headwater_format::{Address, SecretKey};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::core::{Core, Handle};
-use crate::incoming::first_kept;
 use crate::questions::Members;
 use crate::report::explain_bar;
-use crate::{EarlierHeads, Journal, Node, Setup, keys};
+use crate::{EarlierHeads, Journal, Node, Setup, adopter, keys};
 
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const NO_MEMBER: &str = "wait until a member answers, and its head is saving";
 
-#[derive(PartialEq)]
 pub enum Adoption {
-    Done,
-    /// A wallet has run on the journal.
+    /// By this book.
+    Done(Address),
+    /// A wallet has run on the journal. See [`crate::adopter_in`].
     LeftToWallet,
     /// With what to do about it.
     Failed(String),
@@ -70,11 +68,19 @@ impl Setup {
                 }
             })
             .await;
-            Ok(standing().await)
+            Ok(core.inspect(|it| (adopter::of(it), it.standing())).await)
         };
         Ok(match core.run(remotes, self.verifier.clone(), adopting).await? {
-            Some(Standing::Current) => Adoption::Done,
-            Some(Standing::Barred(bar)) => Adoption::Failed(explain_bar(bar)),
+            Some((Some(book), _)) => {
+                adopter::write(&self.journal, Some(book))?;
+                Adoption::Done(book)
+            }
+            Some((_, Standing::Barred(bar @ Bar::OpenBook(_)))) => Adoption::Failed(format!(
+                "{}. If a thief has begun it with a `former` address that you have not used in this \
+                 head, take that out of the file instead",
+                explain_bar(bar)
+            )),
+            Some((_, Standing::Barred(bar))) => Adoption::Failed(explain_bar(bar)),
             _ => Adoption::Failed(NO_MEMBER.into()),
         })
     }
@@ -122,25 +128,5 @@ impl Setup {
             signers.push(signer);
         }
         Some(signers)
-    }
-
-    /// Whether the links of this book show that it has adopted the ids of that head.
-    pub async fn has_adopted(&self, client: &Client, book: Address, head: HeadId) -> Result<bool> {
-        let mut after = Default::default();
-        loop {
-            let Links { links, end, .. } =
-                match self.verifier.links_after(client, book, after).await {
-                    Err(error) if first_kept(&error).is_some() => return Ok(false),
-                    page => page?,
-                };
-            let mut notes = links.iter().filter_map(|it| Note::read(&it.body.link()?.note));
-            if notes.any(|it| {
-                matches!(it, Note::Book { of, .. } | Note::Memos { of, .. } if of.head == head)
-            }) {
-                return Ok(true);
-            }
-            let Some(last) = links.last().filter(|_| end.is_none()) else { return Ok(false) };
-            after = (last.body.id(), last.snapshot);
-        }
     }
 }

@@ -40,6 +40,7 @@ impl Setup {
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
             accounts: self.addresses().into_values().filter(|_| follows).collect(),
+            listed_formers: self.signers.values().flat_map(|it| it.formers.clone()).collect(),
             due: legacy.due.clone(),
             ..EarlierHeads::default()
         };

@@ -52,7 +52,9 @@ impl Legacy {
             }
             // It has all of the book, and so what any copy of the wallet has spent.
             if *is_whole && contents.cache.readers()?.is_some() {
-                known.extend(accounts);
+                let listed = contents.cache.coverage(self.settled)?.addresses;
+                let formers = contents.cache.past()?.all_formers.into_iter();
+                known.extend(formers.filter(|it| listed.contains(it)).chain(accounts.clone()));
             }
         }
         all.retain(|account, _| known.contains(account));
