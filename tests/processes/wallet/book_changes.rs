@@ -98,3 +98,24 @@ async fn no_wallet_binds_an_account_between_the_check_of_its_book_and_the_change
         race(is_offline, changes).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_prepared_change_moves_an_account_with_no_book_only_if_it_has_the_link() {
+    let firm = Firm::prepare(FUNDS).await;
+    let (folder, desk) = (firm.folder.path(), Desk::new(&firm.net, firm.folder.path()));
+    let (shop, owner) = (desk.account("shop", 0).await, firm.owner_key());
+    let (url, token) =
+        (firm.net.plan().member(member(0)).api_url(), firm.net.folder(member(0)).join("token"));
+    let ledger = firm.net.plan().ledger_url();
+    let send = |file: &str, flag: &str| {
+        let rekey = format!("rekey {} --no-key --book {shop} {flag}", firm.account);
+        desk.run(&format!("{rekey} --prepare {file}")).unwrap();
+        run(folder, &format!("sign {file} --key {owner} --yes"));
+        let node = format!("--url {url} --token-file {} --ledger {ledger}", token.display());
+        try_run(folder, &format!("send {file} {node}"))
+    };
+    let refusal = send("bare.json", "--leave-ids").unwrap_err();
+    assert!(refusal.contains("Prepare the change again"), "{refusal}");
+    let done = send("whole.json", "").unwrap();
+    assert_eq!([&done["book"], &done["revoked"]], [&json!(shop), &json!(true)]);
+}
