@@ -33,3 +33,8 @@ A run that is cut off between the two leaves an account with an open book, which
 **Cost.** One more transfer, and the account is then a closed book, so it cannot get its own in this head. A file that 0.8.0 prepared for an account with no book needs `--leave-ids`, or must be prepared again.
 
 **Tests.** Both of `book_changes.rs`, each with the key online and offline.
+
+**Two regressions,** which a model tester found within the hour on real processes:
+
+- A token with `accounts` could not submit the link, as the owner signs it. It now may, for exactly that body.
+- If the account was listed only after history had dropped the link, the wallet saw a gap, and refused every order with no date. The link's id follows from the head and the address, so a gap that ends with it is now known to be empty. `a_joined_book_whose_empty_first_link_is_gone_puts_no_id_in_doubt` shows it, with a mutant.

@@ -5,13 +5,13 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Asset, Body, Deposit, Entry, HeadId, LedgerId, Manifest, Operation, PublicKey, Rekey,
-    SecretKey, Transfer, Unit, VERSION, Witness,
+    Address, Asset, Body, Deposit, Entry, HeadId, LedgerId, Link, Manifest, Operation, PublicKey,
+    Rekey, SecretKey, Transfer, Unit, VERSION, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::rekey::{is_body_of, own_link};
+use super::rekey::is_body_of;
 use crate::output::Output;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -132,7 +132,7 @@ impl Prepared {
         if let ([], Some(revocation)) = (others, revocation) {
             return Ok(Purpose::Revocation(revocation));
         }
-        let link = others.first().filter(|it| it.body == own_link(self.head, self.from));
+        let link = others.first().filter(|it| it.body == Link::empty_first(self.head, self.from));
         if let ([transfer], Some(rekeys)) = (&others[usize::from(link.is_some())..], self.rekeys)
             && let Some(&rekey) = transfer.body.rekey()
             && rekey.account == self.from

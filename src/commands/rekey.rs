@@ -7,7 +7,7 @@ use headwater_client::api::explain;
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
     Account, Address, Answer, Body, HeadAddress, HeadId, Link, Manifest, PublicKey, Rejection,
-    Rekey, SecretKey, Terms, Transfer, TransferId, encode,
+    Rekey, SecretKey, Terms, Transfer, encode,
 };
 use headwater_wallet::Verifier;
 use headwater_wallet::engine::Proven;
@@ -241,8 +241,8 @@ async fn change_key(
         if keeps_ids {
             check_book(change, record)?;
         }
-        let link =
-            (keeps_ids && record.book.is_none()).then(|| own_link(head, account).sign(owner));
+        let link = (keeps_ids && record.book.is_none())
+            .then(|| Link::empty_first(head, account).sign(owner));
         if let Some(file) = &args.prepare {
             let is_same = |it: &Body| is_body_of(it, change, head, record.rekeys);
             let earlier = Prepared::read(file).ok();
@@ -285,13 +285,7 @@ fn check_book(Rekey { account, book, .. }: Rekey, record: Account) -> Result<()>
     }
 }
 
-/// Binds an account that has no book to its own, and says nothing of any id.
-pub fn own_link(head: HeadId, account: Address) -> Body {
-    let link = Link::new(account, account, Vec::new());
-    link.into_body(head, TransferId::default(), Vec::new(), Vec::new())
-}
-
-/// Returns a record that has a book, by this [`own_link`] or by a link that came first.
+/// Returns a record that has a book, by this [`Link::empty_first`] or by a link that came first.
 ///
 /// Any wallet's link can bind an account that has none, and a `Rekey` would override that unseen.
 /// Once it has one, only another `Rekey` changes it, and ours then fails.

@@ -109,6 +109,13 @@ impl Link {
         Self { book, from, note, takes: None }
     }
 
+    /// The first link of a book that has nothing: it only binds the account to itself. Anyone can
+    /// work out its id.
+    pub fn empty_first(head: HeadId, account: Address) -> Body {
+        let link = Self::new(account, account, Vec::new());
+        link.into_body(head, TransferId::default(), Vec::new(), Vec::new())
+    }
+
     pub fn taking(self, offered: Option<Offered>) -> Self {
         Self { takes: offered.map(Box::new), ..self }
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use axum::extract::{MatchedPath, Request};
 use axum::{Extension, RequestExt, middleware::Next, response::Response};
 use headwater_api::NodeStatus;
-use headwater_format::{Address, Body, HeadAddress, PublicKey, SecretKey, Transfer, decode};
+use headwater_format::{Address, Body, HeadAddress, Link, PublicKey, SecretKey, Transfer, decode};
 
 use crate::access::Grant;
 use crate::app::App;
@@ -88,8 +88,11 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
     let mut named = body.chained_account().into_iter().chain(body.link().map(|link| link.from));
     named.try_for_each(|address| grant.require_account(&address))?;
     let mut strangers: BTreeSet<_> = witnesses.iter().map(|by| by.key).collect();
-    if let Some(rekey) = body.rekey() {
-        strangers.remove(&rekey.account.owner);
+    // A change of book may begin with that link. Neither moves any money.
+    let is_owners =
+        |it: &Address| body.rekey().is_some() || body == Link::empty_first(app.head, *it);
+    if let Some(account) = body.chained_account().filter(is_owners) {
+        strangers.remove(&account.owner);
     }
     for address in accounts {
         strangers.remove(&address.account.unwrap_or(address.owner));

@@ -154,6 +154,19 @@ async fn a_limited_token_submits_the_owners_signature_only_while_the_account_has
 }
 
 #[tokio::test]
+async fn a_limited_token_submits_no_link_of_the_owners_but_the_one_before_a_change_of_book() {
+    let net = Net::funded(spec(2)).await;
+    let (desk, head) = (account(&net, 1), manifest(&net).head_id());
+    let customer = add_token(&net, &format!("scope = 'pay'\naccounts = ['{desk}']")).await;
+    let noted = Link::new(desk, desk, vec![1]).into_body(head, <_>::default(), vec![], vec![]);
+    let by_owner = async |body: Body| offer(&customer, &body.sign([funds_key(&net, 0)])).await;
+    for body in [noted, Link::empty_first(head, account(&net, 2))] {
+        assert_eq!(by_owner(body).await, Err(Some(ErrorCode::Forbidden)));
+    }
+    assert!(matches!(by_owner(Link::empty_first(head, desk)).await, Ok(Answer::Saved { .. })));
+}
+
+#[tokio::test]
 async fn wallets_statements_and_archives_go_on_across_a_rekey() {
     let net = Net::funded(spec(2)).await;
     let (desk, payee, shell) = (account(&net, 1), net.address(member(1)), Shell::at(&net, 0));

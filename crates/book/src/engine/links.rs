@@ -2,7 +2,7 @@
 
 use std::io;
 
-use headwater_format::{Asset, Body, TransferId};
+use headwater_format::{Asset, Body, Link, TransferId};
 use headwater_mutants::mutant;
 use smallvec::SmallVec;
 
@@ -65,16 +65,18 @@ impl<R: Rows> Engine<R> {
             // Meanwhile, the wallet's own links have been answered.
             let passed = links.iter().position(|it| it.0 == position.last);
             links.drain(..passed.map_or(links.len(), |at| at + 1));
-        } else if let Some(until_ms) = gap {
-            self.note_gap(source, until_ms, first_kept);
-            self.note_gap_in_list(book, position.snapshot, first_kept.unwrap_or(0));
-            if let Some(end) = end.filter(|_| links.is_empty()) {
+        } else {
+            if let Some(until_ms) = gap.filter(|_| !lacks_only_empty_link(book, &links, end)) {
+                self.note_gap(source, until_ms, first_kept);
+                self.note_gap_in_list(book, position.snapshot, first_kept.unwrap_or(0));
+            } else if self.sources[source].whole.is_none() {
+                // An archive may have turned up.
+                self.set_gone(source, None);
+            }
+            if let Some(end) = end.filter(|_| gap.is_some() && links.is_empty()) {
                 let position = Position { last: end.record.last, snapshot: end.snapshot };
                 self.move_to(source, position);
             }
-        } else if self.sources[source].whole.is_none() {
-            // An archive has turned up.
-            self.set_gone(source, None);
         }
         self.counts.old_pages += u64::from(end.is_none() && !links.is_empty());
         let frame = self.frame();
@@ -287,6 +289,20 @@ impl<R: Rows> Engine<R> {
         }
         Ok(())
     }
+}
+
+/// Whether all that comes before these is the link that `rekey --book` makes, which ends no id.
+fn lacks_only_empty_link(
+    book: Scope,
+    links: &[(TransferId, SavedLink)],
+    end: Option<Proven>,
+) -> bool {
+    let empty = Link::empty_first(book.head, book.account).id();
+    let follows_it = match links.first() {
+        Some((_, first)) => first.body.follows(book.head, empty),
+        None => end.is_some_and(|it| it.record.last == empty),
+    };
+    follows_it && !mutant("wallet-misses-an-empty-link")
 }
 
 /// Whether they are all this book's, each follows the one before, and the last is that of `end`.

@@ -143,3 +143,28 @@ fn a_cancellation_stands_against_a_copy_from_another_account_although_its_adopti
     let reply = World::after_a_copy_from(0, SIDE).unwrap();
     assert!(!is_saved(&reply), "known issue: a thief's copy reads saved");
 }
+
+#[test]
+fn a_joined_book_whose_empty_first_link_is_gone_puts_no_id_in_doubt() {
+    for has_more in [false, true] {
+        let doubts = || {
+            let mut world = World::scripted(0, true)?;
+            world.start(0, Role::Service, vec![account(MAIN)]);
+            world.wait(2)?;
+            let side = world.address(SIDE);
+            assert!(world.run_now(&witnessed(Link::empty_first(world.head.id, side), [owner()]))?);
+            world.wait(2)?;
+            world.lose_history();
+            if has_more {
+                world.link_as_thief(side, Note::Nonce(0))?;
+            }
+            world.rekey(SIDE, Some(world.address(MAIN)))?;
+            world.serve(0)?;
+            let summary = world.engine(0).summary();
+            assert_eq!(summary.standing, Standing::Current);
+            Verdict::Ok(summary.gone_until_ms.is_some())
+        };
+        assert!(!doubts().unwrap());
+        assert_eq!(with_mutant("wallet-misses-an-empty-link", || doubts().unwrap()), Some(true));
+    }
+}
