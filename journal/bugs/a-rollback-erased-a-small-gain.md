@@ -16,7 +16,14 @@ A node did the same with a small gain that came just after its turn at 14 blocks
 - The last fee goes to a small gain too, as `Settle` has no deadline.
 
 **A slip.** A model tester showed on real processes that this fix let a liar burn all of a watchtower's 112 fees, and then rob its member. We had taken each number of blocks left to come once, but a bought block puts it back to 13.
-A guard now counts its two contests after the safe turn, and `exit` takes only a rise above 13 for a rollback (`bought_blocks_give_no_turn_back`).
+A guard now counts its two contests after the safe turn, and `exit` takes only a rise above 13 for a rollback.
+The same tester then found three more:
+
+| Flaw | Fix |
+|---|---|
+| After a bought block the last turn had been used, and a watchtower sat on a gain of any size. Our build before this fix did too. | That turn comes again, while more than four fees are left. It costs one fee for a block that costs the liar hundreds. A liar who buys as many blocks as there are fees can still use it up. |
+| A certificate that was known in time became a gain only when the cheat contested with one in between, and then waited for the last turn. | The rank is remembered in any case, and the gain is judged when it is due. If that is with under 12 blocks left, the deepest rollback can still erase it. |
+| `exit` found mid-window by the terms of a manifest that was only announced. The lost turn "at any time" had hidden that. | It goes by the terms of the close, for the fee too (`an_exit_goes_by_the_terms_of_the_close`). |
 
 **Option not taken.** A node could contest at once for every cent in its last 13 blocks. That costs up to 8 more contests, none of which outlasts every rollback.
 

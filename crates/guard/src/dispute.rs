@@ -43,9 +43,9 @@ pub(crate) struct Disputes {
     own: FirstContest,
     /// With ones that others first showed after the close: one for each turn.
     shown: [FirstContest; SHOWN_TURNS],
-    /// The highest rank that was known in time, and is worth a fee. It needs no turn of its own.
-    gain_in_time: Option<Rank>,
-    /// With gains that came after the safe turn: one for each block that is still in time. They are
+    /// The highest rank that was known in time. Whenever it is a gain, it needs no turn of its own.
+    known_in_time: Option<Rank>,
+    /// With certificates that came after the safe turn: one for each block that is still in time. They are
     /// counted, as a liar can buy a block to have those come again.
     just_in_time: [FirstContest; (SAFE_TURN_BLOCKS - IN_TIME_BLOCKS) as usize],
 }
@@ -61,8 +61,8 @@ impl Disputes {
         }
     }
 
-    fn note_gain(&mut self, rank: Rank, blocks_left: u64, on_ledger: &HeadOnLedger) {
-        if blocks_left < IN_TIME_BLOCKS || self.gain_in_time >= Some(rank) {
+    fn note_known(&mut self, rank: Rank, blocks_left: u64, on_ledger: &HeadOnLedger) {
+        if blocks_left < IN_TIME_BLOCKS || self.known_in_time >= Some(rank) {
             return;
         }
         if blocks_left < SAFE_TURN_BLOCKS {
@@ -70,7 +70,7 @@ impl Disputes {
             let Some(first) = unused else { return };
             first.0.get_or_insert(rank);
         }
-        self.gain_in_time = Some(rank);
+        self.known_in_time = Some(rank);
     }
 
     fn due(&mut self, context: &Context, offering: &Offering) -> Option<Operation> {
@@ -96,12 +96,14 @@ impl Disputes {
             Phase::Closed { .. } if mutant("no-contest") => return None,
             Phase::Closed { blocks_left, .. } => blocks_left,
         };
+        // A bought block can wind the window back, and it must not end with no turn.
+        if blocks_left > LAST_TURN_BLOCKS && has_fees_to_spare(context, offering) {
+            self.shown[SHOWN_TURNS - 1] = FirstContest::default();
+        }
         let certificate = higher?;
         let headers = [&on_ledger.certificate.header, &certificate.header];
         let is_gain = may_be_worth_a_fee(headers, context, offering);
-        if is_gain {
-            self.note_gain(certificate.rank(), blocks_left, on_ledger);
-        }
+        self.note_known(certificate.rank(), blocks_left, on_ledger);
         // The last fee waits for as long as is safe, as more fuel or a better certificate may come.
         // But `Settle` has no deadline, and anyone can pay for it, while a gain is lost for good.
         let can_spare = can_spare || (blocks_left <= SAFE_TURN_BLOCKS && is_gain);
@@ -119,7 +121,8 @@ impl Disputes {
             let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger));
             let Some(turn) = turn.filter(|&turn| is_time[turn]) else {
                 // From here on, each block of waiting lets a shallower rollback erase the contest.
-                let is_owed = can_spare && self.gain_in_time > Some(on_ledger.certificate.rank());
+                let is_owed =
+                    is_gain && can_spare && self.known_in_time > Some(on_ledger.certificate.rank());
                 let is_due = blocks_left < SAFE_TURN_BLOCKS
                     && (is_owed || pays_for_itself(headers, context, offering));
                 return is_due.then(|| Operation::Contest { certificate: certificate.clone() });
@@ -141,9 +144,12 @@ fn own_gain(headers: [&Header; 2], context: &Context, offering: &Offering) -> Op
 
 /// Whether a contest would gain the member more than its fee, so that no liar can drain it that way.
 fn pays_for_itself(headers: [&Header; 2], context: &Context, offering: &Offering) -> bool {
+    own_gain(headers, context, offering) > Some(Gain::Small) && has_fees_to_spare(context, offering)
+}
+
+fn has_fees_to_spare(context: &Context, offering: &Offering) -> bool {
     let fees = context.fees.dispute_fee.saturating_mul(FEES_BETWEEN_TURNS);
-    own_gain(headers, context, offering) > Some(Gain::Small)
-        && offering.can_spare(Job::Dispute, &context.fuel, fees)
+    offering.can_spare(Job::Dispute, &context.fuel, fees)
 }
 
 /// A watchtower goes by any member's gain.

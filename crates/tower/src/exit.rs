@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
     Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, PublicKey, SecretKey, Sum,
+    Terms,
 };
 use headwater_guard::{Guard, exit_fuel};
 use headwater_http::retry::Retry;
@@ -69,6 +70,9 @@ pub struct Forecast {
     /// The one that a contest must beat.
     #[serde(skip)]
     pub on_ledger: Certificate,
+    /// Those of the close. A manifest that is only announced may have others.
+    #[serde(skip)]
+    pub terms: Terms,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -233,6 +237,7 @@ impl Exit {
         Some(Forecast {
             head: header.head,
             on_ledger: on_ledger.certificate.clone(),
+            terms,
             member,
             phase: describe(view),
             snapshot: header.number,

@@ -515,3 +515,21 @@ async fn an_exit_whose_key_a_turn_replaces_before_its_close_lands_says_so() {
     let ended = exit.run(best, |_| panic!("it waits for a close that it cannot send")).await;
     assert!(ended.is_err_and(|it| it.to_string().contains("give the funds key")));
 }
+
+#[tokio::test]
+async fn an_exit_goes_by_the_terms_of_the_close() {
+    let mut stage = Stage::new().await;
+    let (manifest, key) = (stage.head.manifest.clone(), stage.head.members[1].funds.clone());
+    let mut next = manifest.amended();
+    next.terms.window_blocks *= 2;
+    let step = headwater_format::Changing::Announcing { next: next.hash() };
+    let kit = stage.head.certify_at(Some(step));
+    let sync = stage.head.absorb(&[]);
+    stage.post(sync).await;
+    stage.post(Operation::Amend { manifest: next.alone() }).await;
+    stage.admin.mine(10).await.unwrap();
+    stage.post(stage.head.close(0, None)).await;
+    let exit = Exit::new(stage.ledger.clone(), manifest.clone(), key.clone(), key).await.unwrap();
+    assert_eq!(exit.manifest().get().terms, next.terms);
+    assert_eq!(exit.forecast(&kit).await.unwrap().terms, manifest.terms);
+}

@@ -147,8 +147,8 @@ impl Search {
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
             let manifest = known.get();
-            let terms = manifest.terms;
-            source.turns.update(|turns| turns.at(blocks_left));
+            let terms = now.terms;
+            source.turns.update(|turns| turns.at(blocks_left, now.fuel / terms.dispute_fee.max(1)));
             let best = self.best();
             let beaten = if best.outranks(Some(&now.on_ledger)) { &best } else { &now.on_ledger };
             // It keeps its turn, in case a rollback lowers the ledger's.

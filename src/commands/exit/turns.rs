@@ -7,6 +7,8 @@ use headwater_format::{Gain, Terms, UNBROKEN_RUN_BLOCKS};
 /// The blocks left at the turn that outlasts any one rollback, with blocks to spare.
 const SAFE_TURN: u64 = UNBROKEN_RUN_BLOCKS + 2;
 const LAST_TURN: u64 = 4;
+/// For other sources' turns, and for `Settle`.
+const KEPT_FEES: u64 = 4;
 
 /// The blocks that were left at each turn that one source has had.
 #[derive(Clone, Copy, Default)]
@@ -14,8 +16,12 @@ pub struct Turns([Option<u64>; 3]);
 
 impl Turns {
     /// A rollback that winds the window back also gives back its later turns. A bought block
-    /// winds it back as far as the unbroken run, and erases no contest.
-    pub fn at(self, blocks_left: u64) -> Self {
+    /// winds it back as far as the unbroken run, and erases no contest. That gives back only the last
+    /// turn, so that the window does not end with none, and only while enough fees are left.
+    pub fn at(mut self, blocks_left: u64, fees_left: u64) -> Self {
+        if blocks_left > LAST_TURN && fees_left > KEPT_FEES {
+            self.0[2] = None;
+        }
         if blocks_left <= UNBROKEN_RUN_BLOCKS {
             return self;
         }
@@ -45,10 +51,13 @@ mod tests {
     /// The blocks left at each contest, if a source shows a higher certificate at each of `blocks`.
     fn contests_at(blocks: impl Iterator<Item = u64>, gain: impl Fn(u64) -> Gain) -> Vec<u64> {
         let terms = Terms { window_blocks: 180, ..Terms::default() };
-        let mut turns = Turns::default();
+        let (mut turns, mut fees) = (Turns::default(), 10u64);
         let is_heeded = |&left: &u64| {
-            turns = turns.at(left);
-            turns.take(gain(left), &terms, left).map(|it| turns = it).is_some()
+            turns = turns.at(left, fees);
+            turns
+                .take(gain(left), &terms, left)
+                .map(|it| (turns, fees) = (it, fees.saturating_sub(1)))
+                .is_some()
         };
         Vec::from_iter(blocks.filter(is_heeded))
     }
@@ -91,9 +100,11 @@ mod tests {
     }
 
     #[test]
-    fn bought_blocks_give_no_turn_back() {
+    fn bought_blocks_give_only_the_last_turn_back_and_leave_four_fees() {
+        let blocks = (0..20).flat_map(|_| (5..=UNBROKEN_RUN_BLOCKS).rev());
+        assert_eq!(contests_at(blocks, |_| Gain::Small), [13, 12]);
         let blocks = (0..20).flat_map(|_| (1..=UNBROKEN_RUN_BLOCKS).rev());
-        assert_eq!(contests_at(blocks, |_| Gain::Small), [13, 12, 4]);
+        assert_eq!(contests_at(blocks, |_| Gain::Small), [13, 12, 4, 4, 4, 4]);
     }
 
     #[test]

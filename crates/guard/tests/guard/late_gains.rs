@@ -1,11 +1,11 @@
 //! Gains in another asset that look like trifles, and are shown during the window.
 
-use headwater_format::Phase;
 use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::{Operation, Phase};
 use headwater_guard::Guard;
 use headwater_ledger::{Erased, Flood, Rollback, testkit};
 
-use crate::world::{EUR, WINDOW, World};
+use crate::world::{EUR, STAKE, WINDOW, World};
 
 /// Member 1's node or watchtower is alone, and the window has just begun.
 fn closed(is_tower: bool) -> World {
@@ -114,6 +114,51 @@ fn bought_blocks_that_bring_those_two_blocks_back_earn_no_more_contests() {
         }
         assert_eq!((bought, contests), (20, 5));
         world.run_until(1, World::are_all_settled);
+        world.assert_all_paid_by_best();
+    }
+}
+
+#[test]
+fn the_last_turn_comes_again_after_a_bought_block_until_few_fees_are_left() {
+    let fee = testkit::terms().dispute_fee;
+    for (is_tower, returns) in [(false, 1), (true, 1), (true, 150)] {
+        let mut world = closed(is_tower);
+        for bought_at in [14].into_iter().chain(vec![2; returns]) {
+            while blocks_left(&world) > bought_at {
+                show_a_cent(&mut world);
+                world.step();
+            }
+            world.ledger.set_flood(Flood { fee: fee + 1, blocks: 1 });
+            world.step();
+        }
+        assert_eq!(blocks_left(&world), 13);
+        world.run(2);
+        show_a_cent(&mut world);
+        world.run_until(WINDOW, World::are_all_settled);
+        let fuel = world.ledger.balance(&testkit::address(&world.heads[0].members[1].fuel));
+        match returns {
+            1 => world.assert_all_paid_by_best(),
+            _ => assert!(fuel >= 2 * fee, "{fuel}"),
+        }
+    }
+}
+
+#[test]
+fn a_certificate_that_was_known_in_time_waits_no_longer_once_a_cheat_makes_it_a_gain() {
+    for is_tower in [false, true] {
+        let mut world = drip_until(is_tower, 14);
+        let head = &mut world.heads[0];
+        let totals = head.script.header.totals(EUR);
+        head.script.edit(EUR, |it| it.member_totals = vec![STAKE, 0]);
+        let certificate = head.certify();
+        head.script.edit(EUR, |it| *it = totals);
+        head.certify();
+        world.step();
+        let fee = testkit::terms().dispute_fee;
+        world.post(&testkit::key("cheat", 0), fee, Operation::Contest { certificate });
+        world.run(11);
+        roll_back(&mut world, 2);
+        world.run_until(WINDOW, World::are_all_settled);
         world.assert_all_paid_by_best();
     }
 }
