@@ -102,7 +102,8 @@ fn falls_short(pages: &Pages, last: &Header) -> String {
     let (reached, wanted) = (pages.header().number, last.number);
     format!(
         "the head settled on snapshot {wanted}, and this data gets only as far as {reached}: \
-         try another member's data folder, or a later archive"
+         try another member's data folder, or a later archive. If this member has an object store, \
+         name its folder there with --archive"
     )
 }
 
