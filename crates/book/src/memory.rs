@@ -271,11 +271,18 @@ impl Sources {
         if ending.source == link.source {
             return matches!(source, Source::Book(_)) && ending < link;
         }
-        let (mut seen, mut unseen) = (BTreeSet::from([source]), vec![source]);
-        while let Some(progress) = unseen.pop().map(|it| &self[it]) {
-            for (by, intake) in progress.intakes.iter().filter(|it| progress.is_all_in(it.1)) {
+        let (mut seen, mut unseen) = (BTreeSet::from([source]), vec![(source, ending)]);
+        while let Some((progress, spot)) = unseen.pop().map(|(it, spot)| (&self[it], spot)) {
+            // The source may have grown since the adoption that took this in.
+            let has_it = |it: &Intake| {
+                let has_part = it.last.is_none() && spot.snapshot <= it.through;
+                progress.is_all_in(it)
+                    || (has_part && !mutant("wallet-counts-only-whole-adoptions"))
+            };
+            for (by, intake) in progress.all_intakes().filter(|it| has_it(&it.1)) {
                 if intake.spot.source != link.source {
-                    unseen.extend(Some(Source::Book(*by)).filter(|it| seen.insert(*it)));
+                    let book = Source::Book(by);
+                    unseen.extend(seen.insert(book).then_some((book, intake.spot)));
                 } else if intake.spot < link {
                     return true;
                 }

@@ -142,6 +142,7 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         62_494_994,
         71_001_660,
         170_076_420,
+        170_284_893,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

@@ -419,6 +419,33 @@ fn an_old_record_does_not_hide_a_closed_book_from_a_standby() {
     assert_needs("wallet-stands-by-on-an-old-record", Promise::W2, story, is_saved);
 }
 
+#[test]
+fn an_adopted_ending_that_turns_up_comes_before_a_copy_although_its_book_has_grown() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.wallets[0].engine = None;
+        // The book's first adoptions stay gone.
+        world.lose_history();
+        let first_gap = world.head.gone_through;
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        world.link_as_stranger("planter", Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
+        world.adopt_as_thief(MAIN, "planter")?;
+        world.invoices.all.get_mut("rent").unwrap().cancel_in(&world.head);
+        world.lose_history();
+        world.link_as_stranger("planter", Note::Nonce(0))?;
+        world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
+        world.adopt_as_thief(MAIN, "planter")?;
+        world.serve(1)?;
+        world.head.gone_through = first_gap;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    let rule = "wallet-counts-only-whole-adoptions";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+}
+
 /// A late payment of the firm's looks the same: see `journal/decisions/endings-behind-a-gap.md`.
 #[test]
 #[should_panic(expected = "known issue: a thief's copy reads saved")]
