@@ -8,6 +8,8 @@
 
 **Fix.** The leader sends its status to both followers before it accepts any order. While approvals are being gathered, a follower shows its leader's, and likewise who proposes the end.
 
+**What failed.** The first fix copied `peers_proposing_end` from the leader's status, whose encoding left that field out. The simulator passes statuses as they are, so it saw nothing, and real followers showed nobody. A second model tester found that.
+
 **Cost.** Two small messages for each order.
 
-**Tests.** `no_node_shows_an_approval_after_its_take_back` and `a_restarted_follower_knows_who_has_approved`, each with a mutant.
+**Tests.** `no_node_shows_an_approval_after_its_take_back` and `a_restarted_follower_knows_who_has_approved`, each with a mutant, and on real processes `every_machine_shows_who_proposes_the_end_also_after_its_restart`.

@@ -103,7 +103,6 @@ pub struct Status {
     pub proposes_end: bool,
     /// The peers whose newest seals do.
     #[serde(default)]
-    #[borsh(skip)]
     pub peers_proposing_end: Vec<usize>,
     /// That of the manifest by which this status numbers the members. The first is 0.
     #[serde(default)]

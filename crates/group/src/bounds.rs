@@ -89,7 +89,9 @@ impl<R: Bounded> Bounded for Batch<R> {
 /// A follower shows these members by name.
 impl Bounded for Status {
     fn is_in_bounds(&self) -> bool {
+        let approvers = self.amendment.iter().flat_map(|it| &it.waiting_for);
         let named = self.waiting_for.iter().chain(&self.unreachable);
+        let named = named.chain(&self.peers_proposing_end).chain(approvers);
         let mut named = named.chain(self.lateness.iter().map(|it| &it.member));
         named.all(|&member| member < headwater_format::limits::MAX_MEMBERS)
     }

@@ -197,3 +197,17 @@ async fn an_idle_machine_writes_its_lease_only_when_it_stops() {
     machine(net, at).stop().await.unwrap();
     assert!(lease().is_some_and(|last| Some(last) != kept));
 }
+
+#[tokio::test]
+async fn every_machine_shows_who_proposes_the_end_also_after_its_restart() {
+    let net = &Net::funded(group_spec()).await;
+    let [follower, _] = others(leader_with_slack(net).await);
+    let peer = net.plan().members().map(|it| it.id).find(|id| *id != GROUP).unwrap();
+    net.client(peer).unwrap().end(net.plan().manifests[0].head_id()).await.unwrap();
+    for at in MACHINES {
+        wait_for_machine(net, at, |it| it.peers_proposing_end.len() == 1).await;
+    }
+    machine(net, follower).stop().await.unwrap();
+    machine(net, follower).start().unwrap();
+    wait_for_machine(net, follower, |it| it.peers_proposing_end.len() == 1).await;
+}
