@@ -79,6 +79,8 @@ impl Pace {
 #[derive(Default)]
 pub(crate) struct Handover {
     pace: Pace,
+    /// By seat: whether that follower could take over, as of the last look.
+    heirs: [bool; 2],
     troubled_since_us: Option<u64>,
     /// Since when a follower has had an entry that this disk has yet to sync, and how far it had got.
     trailing: Option<(u64, u64)>,
@@ -253,11 +255,17 @@ impl Handover {
     pub fn watch_disk(&mut self, consensus: &Consensus, mates: &Mates, out: &mut Dispatch) {
         let (now_us, persisted) = (out.now_us(), consensus.persisted());
         let could_take_over = |it: Health| {
-            Fitness::of(it.trouble) >= Fitness::Slow || mutant("compare-disks-with-any-follower")
+            let is_hung = it.is_disk_hung && !mutant("time-a-hung-follower");
+            (Fitness::of(it.trouble) >= Fitness::Slow && !is_hung)
+                || mutant("compare-disks-with-any-follower")
         };
-        let rank =
-            |seat| (mates.health(seat).is_some_and(could_take_over), consensus.acknowledged(seat));
-        let (_, acknowledged) = Seat::BOTH.into_iter().map(rank).max().unwrap_or_default();
+        let heirs = Seat::BOTH.map(|seat| mates.health(seat).is_some_and(could_take_over));
+        // The wait for one follower says nothing of the other's pace.
+        if std::mem::replace(&mut self.heirs, heirs) != heirs {
+            self.pace.timed = None;
+        }
+        let ranks = heirs.into_iter().zip(Seat::BOTH.map(|seat| consensus.acknowledged(seat)));
+        let (_, acknowledged) = ranks.max().unwrap_or_default();
         self.pace.watch(consensus.position().index, acknowledged, now_us);
         let pace_us = self.pace.least_us(now_us);
         let slow_write_us = SLOW_WRITE_US + SLOW_WRITE_PACES * pace_us;

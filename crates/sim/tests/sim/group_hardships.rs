@@ -89,6 +89,27 @@ fn one_of_two_equally_slow_nodes_keeps_the_lead() {
 }
 
 #[test]
+fn a_followers_old_outage_delays_no_hand_over() {
+    assert_script_catches("time-a-hung-follower", || {
+        let (mut world, leader, [blind, hung]) = grouped(setup())?;
+        world.inject(Fault::LedgerCut { node: blind })?;
+        world.run_us(5 * SECOND)?;
+        world.inject(Fault::HungDisk { node: hung })?;
+        world.pay(leader, 2)?;
+        world.run_us(240 * SECOND)?;
+        world.heal(Fault::HungDisk { node: hung })?;
+        world.run_us(SECOND)?;
+        world.heal_all()?;
+        world.run_us(5 * SECOND)?;
+        assert_eq!(world.leader_of(GROUP), Some(leader));
+        world.inject(Fault::HungDisk { node: leader })?;
+        keep_busy(&mut world, blind, 2)?;
+        assert!(world.leader_of(GROUP).is_some_and(|it| it != leader));
+        Ok(())
+    });
+}
+
+#[test]
 fn three_nodes_elect_a_leader_however_slow_their_disks() {
     assert_script_catches("elect-within-seconds", || {
         let (mut world, leader, _) = grouped(setup())?;
