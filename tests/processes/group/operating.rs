@@ -201,7 +201,8 @@ async fn an_idle_machine_writes_its_lease_only_when_it_stops() {
 #[tokio::test]
 async fn every_machine_shows_who_proposes_the_end_also_after_its_restart() {
     let net = &Net::funded(group_spec()).await;
-    let [follower, _] = others(leader_with_slack(net).await);
+    wait_for_machine(net, 0, |it| group_of(it).has_slack).await;
+    let [follower, _] = others(leader_among(net, &MACHINES).await);
     let peer = net.plan().members().map(|it| it.id).find(|id| *id != GROUP).unwrap();
     net.client(peer).unwrap().end(net.plan().manifests[0].head_id()).await.unwrap();
     for at in MACHINES {
