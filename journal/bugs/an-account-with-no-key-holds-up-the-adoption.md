@@ -10,7 +10,8 @@ The tester also saw `rekey --book` pass with no `--leave-ids` in that state.
 
 **Fix.** The adoption no longer waits for every key (`init/adoption.rs`). The owner's key signs for its own accounts that lack theirs, and any other account that cannot be bound is left out.
 The move then funds an account only once the head shows it bound to a book that has adopted the old head (`moving/binding.rs`). If a wallet has run on the journal, the move takes the word that an engine has left there (`adopter.rs`), and binds its accounts by a `Rekey`.
-Otherwise it stops before its deposit, where it used to warn.
+A standby leaves that word once it has read the adoption, which a model tester found missing.
+Otherwise the move stops before its deposit, where it used to warn.
 
 | Option | Verdict |
 |---|---|

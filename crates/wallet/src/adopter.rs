@@ -29,9 +29,13 @@ pub(crate) fn write(journal: &Path, book: Option<Address>) -> Result<()> {
     doubled::write(&journal.join(FILE), &book).context("cannot write the journal")
 }
 
-/// Its book, once that has adopted all that it lists.
+/// Its book, once that has adopted the old ids.
 pub(crate) fn of(wallet: &mut Wallet) -> Option<Address> {
-    let has_adopted = wallet.standing() == Standing::Current && !wallet.has_ended();
+    let has_adopted = match wallet.standing() {
+        Standing::Current => !wallet.has_ended(),
+        Standing::StandingBy => wallet.has_adopted_other_heads(),
+        _ => false,
+    };
     has_adopted.then(|| wallet.summary().book)?
 }
 

@@ -157,3 +157,20 @@ async fn a_move_goes_on_once_its_wallet_has_adopted_the_old_ids() {
     run(&wallet.home, &command);
     assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_owner_moves_on_the_journal_of_a_standby_that_has_only_read_the_adoption() {
+    let (firm, till, _) = firm_that_has_paid(1).await;
+    let mut config = firm.config_in(1);
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    next.status_when(|it| it["role"] == "paying").await;
+    config["partner"] = json!({ "url": *next.url.lock().unwrap(), "token_file": "../token" });
+    let init = |home: &Path| {
+        run(home, "wallet init --after ../first/journal");
+        // As if the head had been stalled.
+        std::fs::remove_file(home.join("journal/adopter")).unwrap();
+    };
+    let standby = firm.serve("standby", &config, init).await;
+    run(&standby.home, &by_second_owner(&firm));
+    assert_eq!(firm.net.client(NEXT).unwrap().balance(&till).await.unwrap().amount, 5000);
+}

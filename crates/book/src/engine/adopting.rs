@@ -18,6 +18,13 @@ impl<R: Rows> Engine<R> {
             && self.sources.is_reached(source, |it, _| Some(it) == self.book(), |_| true)
     }
 
+    /// Whether the book takes in all that this wallet lists of other heads, whoever has linked that.
+    pub fn has_adopted_other_heads(&self) -> bool {
+        let mut others =
+            self.listed().filter(|it| it.scope().is_some_and(|of| of.head != self.head()));
+        self.knows_all() && others.all(|it| self.is_adopted(it) || self.adoption_of(it).is_none())
+    }
+
     /// Takes one step at a time. True once nothing is left that this wallet could do.
     pub(super) fn adopt_all(&mut self) -> io::Result<bool> {
         if !self.flights.is_empty() || !self.accounts.has_all_records() {
