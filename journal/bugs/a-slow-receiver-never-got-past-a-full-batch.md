@@ -4,7 +4,7 @@
 
 **Cause.** Only status 413 made a batch shorter.
 
-**Fix.** A post that takes a second or more to fail halves the batch. Each that is taken lets it grow by a quarter, so that an outage leaves no lasting mark.
+**Fix.** A post that takes a second or more to fail halves the batch, from the second in a row on. Halving at the first, as another model tester showed, left a receiver that failed every third post with batches of 1 to 3. Each that is taken lets it grow by a quarter, so that an outage leaves no lasting mark.
 
 **Options.** Going by the wallet's own time-out and 504 misses a database's time-out, which shows as 500. Growing only after a quick post would leave a receiver that is always slow at one payment a post.
 

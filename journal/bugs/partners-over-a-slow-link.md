@@ -14,6 +14,8 @@ At 3 Mbit/s, a standby never handed over a whole batch of 10,000, nor the single
 
 **Test.** `a_standby_takes_over_for_a_batch_that_does_not_get_through_to_its_partner`.
 
+**Still open.** Another model tester found that a batch can get through while its longer reply does not. At 5 Mbit/s, with 5,000 withdrawals, the two then swap roles every 19 s while enough of it is pending. No payment was wrong. The fix stays, as the stall was worse, and no other has been tried. `a_batch_that_the_partner_is_paying_is_not_sent_in_vain_although_the_reply_is_lost` is expected to fail.
+
 ## The list of sub-accounts
 
 At 1.5 Mbit/s, a standby never copied 10,000 sub-accounts.

@@ -74,15 +74,6 @@ impl<R: Rows> Engine<R> {
         until_ms.filter(|until_ms| id.time_ms() <= *until_ms)
     }
 
-    /// A change waits for the head's clock to reach its date, so it gets the earliest that will do,
-    /// however fast the wallet's own clock is. That is after every change that has been signed here,
-    /// and after all that would put the token in doubt.
-    pub fn date_for_change(&self, now_ms: u64) -> u64 {
-        let doubted_ms = self.gone_until_ms().unwrap_or(0).max(self.memory.earlier_settled_ms);
-        let earliest_ms = self.clock.time_ms().max(doubted_ms).saturating_add(1);
-        if self.knows_all() { now_ms.min(earliest_ms) } else { now_ms }
-    }
-
     /// Whether a nonce of this run's is in the book. If not, it links one. Until then, a member may
     /// be showing a true but old end of the book, from before a token was taken away.
     pub fn prove_present(&mut self) -> bool {

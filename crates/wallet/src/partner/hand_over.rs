@@ -247,3 +247,17 @@ fn it_goes_on_past_what_was_taken_or_refused_and_keeps_a_batch_together() {
     pending[2].verdict = Some(Unpaid::Cancelled);
     assert_eq!(next(&mut hand_over, &pending), ["b", "c"]);
 }
+
+/// See `journal/bugs/partners-over-a-slow-link.md`.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a lost reply counts as a refusal")]
+async fn a_batch_that_the_partner_is_paying_is_not_sent_in_vain_although_the_reply_is_lost() {
+    let task = |id| Task { batch: Some(Default::default()), ..crate::journal::tests::task(id) };
+    let (mut hand_over, batch) = (HandOver::default(), ["a", "b"].map(task));
+    hand_over.note_lost(&batch);
+    tokio::time::sleep(LONGEST_REFUSAL).await;
+    // The book now shows the first as paid.
+    hand_over.parcels(batch[1..].into());
+    assert!(!hand_over.is_in_vain(), "known issue: a lost reply counts as a refusal");
+}

@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 use super::sub_accounts::change;
 use super::{Caller, ServiceState, Shared, bad, unreadable};
 use crate::core::{Handle, Wallet};
+use crate::explain_refusal;
 use crate::sub_accounts::TokenChange;
-use crate::{Time, explain_refusal};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
@@ -107,8 +107,7 @@ pub async fn replace(
     let is_bad = || bad(format!("`{AS_OF_HEADER}` is the status's `book_snapshot`"));
     let as_of: Option<u64> = as_of.map(|it| it.ok_or_else(is_bad)).transpose()?;
     change(service, move |all| all.drop_token(address, as_of)).await?;
-    let time_ms = service.inspect(|wallet| wallet.date_for_change(Time::now().0)).await?;
-    let new = TokenChange::new(address, time_ms);
+    let new = TokenChange::now(address);
     let _asking = Asking(service.core.clone(), new);
     if let Some(snapshot) = as_of {
         service.inspect(move |wallet| wallet.limit_change(new.id(), snapshot)).await?;

@@ -11,11 +11,13 @@ pub struct BatchSize {
     most: usize,
     /// By the receiver's own word.
     limit: usize,
+    /// A post has failed slowly since the last that was taken.
+    has_failed: bool,
 }
 
 impl BatchSize {
     pub fn new() -> Self {
-        Self { most: MAX_LIMIT, limit: MAX_LIMIT }
+        Self { most: MAX_LIMIT, limit: MAX_LIMIT, has_failed: false }
     }
 
     pub fn most(&self) -> usize {
@@ -26,14 +28,16 @@ impl BatchSize {
         self.limit = (count / 2).max(1);
     }
 
+    /// A post that is too long fails again. One failure alone may be a dead machine's among several.
     pub fn note_failed(&mut self, count: usize, took: Duration) {
-        if took >= SLOW {
+        if took >= SLOW && std::mem::replace(&mut self.has_failed, true) {
             self.most = (count / 2).max(1);
         }
     }
 
     /// It grows back, as a slow failure may have been an outage.
     pub fn note_taken(&mut self) {
+        self.has_failed = false;
         self.most = self.limit.min(self.most + self.most.div_ceil(4));
     }
 }
@@ -48,4 +52,14 @@ fn batches_grow_back_after_an_outage_but_not_past_what_was_too_large() {
     assert_eq!(size.most(), 1);
     (0..30).for_each(|_| size.note_taken());
     assert_eq!(size.most(), MAX_LIMIT / 2);
+}
+
+#[test]
+fn a_receiver_that_fails_every_third_post_slowly_keeps_its_full_batches() {
+    let mut size = BatchSize::new();
+    for _ in 0..30 {
+        size.note_failed(size.most(), SLOW);
+        (0..2).for_each(|_| size.note_taken());
+    }
+    assert_eq!(size.most(), MAX_LIMIT);
 }
