@@ -118,20 +118,27 @@ fn bought_blocks_that_bring_those_two_blocks_back_earn_no_more_contests() {
     }
 }
 
+/// A liar uses up each turn, and after the last buys a block to have 13 left again, `returns` times.
+fn wound_back(is_tower: bool, returns: usize) -> World {
+    let fee = testkit::terms().dispute_fee;
+    let mut world = closed(is_tower);
+    for bought_at in [14].into_iter().chain(vec![2; returns]) {
+        while blocks_left(&world) > bought_at {
+            show_a_cent(&mut world);
+            world.step();
+        }
+        world.ledger.set_flood(Flood { fee: fee + 1, blocks: 1 });
+        world.step();
+    }
+    assert_eq!(blocks_left(&world), 13);
+    world
+}
+
 #[test]
 fn the_last_turn_comes_again_after_a_bought_block_until_few_fees_are_left() {
     let fee = testkit::terms().dispute_fee;
     for (is_tower, returns) in [(false, 1), (true, 1), (true, 150)] {
-        let mut world = closed(is_tower);
-        for bought_at in [14].into_iter().chain(vec![2; returns]) {
-            while blocks_left(&world) > bought_at {
-                show_a_cent(&mut world);
-                world.step();
-            }
-            world.ledger.set_flood(Flood { fee: fee + 1, blocks: 1 });
-            world.step();
-        }
-        assert_eq!(blocks_left(&world), 13);
+        let mut world = wound_back(is_tower, returns);
         world.run(2);
         show_a_cent(&mut world);
         world.run_until(WINDOW, World::are_all_settled);
@@ -143,22 +150,62 @@ fn the_last_turn_comes_again_after_a_bought_block_until_few_fees_are_left() {
     }
 }
 
+/// The newest is shown with 13 blocks left, and gains nothing. The cheat then offers one in between.
+fn made_a_gain_late(is_tower: bool) -> World {
+    let mut world = drip_until(is_tower, 14);
+    let head = &mut world.heads[0];
+    let totals = head.script.header.totals(EUR);
+    head.script.edit(EUR, |it| it.member_totals = vec![STAKE, 0]);
+    let certificate = head.certify();
+    head.script.edit(EUR, |it| *it = totals);
+    head.certify();
+    world.step();
+    let fee = testkit::terms().dispute_fee;
+    world.post(&testkit::key("cheat", 0), fee, Operation::Contest { certificate });
+    world
+}
+
 #[test]
 fn a_certificate_that_was_known_in_time_waits_no_longer_once_a_cheat_makes_it_a_gain() {
     for is_tower in [false, true] {
-        let mut world = drip_until(is_tower, 14);
-        let head = &mut world.heads[0];
-        let totals = head.script.header.totals(EUR);
-        head.script.edit(EUR, |it| it.member_totals = vec![STAKE, 0]);
-        let certificate = head.certify();
-        head.script.edit(EUR, |it| *it = totals);
-        head.certify();
-        world.step();
-        let fee = testkit::terms().dispute_fee;
-        world.post(&testkit::key("cheat", 0), fee, Operation::Contest { certificate });
+        let mut world = made_a_gain_late(is_tower);
         world.run(11);
         roll_back(&mut world, 2);
         world.run_until(WINDOW, World::are_all_settled);
         world.assert_all_paid_by_best();
     }
+}
+
+fn settles_on_best(mut world: World) -> bool {
+    world.run_until(WINDOW, World::are_all_settled);
+    let head = &world.heads[0];
+    world.ledger.head(head.script.id).unwrap().certificate == head.best
+}
+
+#[test]
+#[should_panic(expected = "known issue: enough bought blocks use up a watchtower's last turn")]
+fn a_watchtower_contests_for_a_fortune_however_many_blocks_a_liar_has_bought() {
+    let mut world = wound_back(true, 150);
+    world.run(2);
+    world.heads[0].script.edit(EUR, |it| it.member_totals = vec![0, STAKE]);
+    world.heads[0].certify();
+    assert!(
+        settles_on_best(world),
+        "known issue: enough bought blocks use up a watchtower's last turn"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deep rollback erases what became a gain too late")]
+fn a_certificate_that_was_known_in_time_outlasts_any_rollback_though_it_was_no_gain_then() {
+    let are_paid = [false, true].map(|is_tower| {
+        let mut world = made_a_gain_late(is_tower);
+        world.run(11);
+        roll_back(&mut world, FINALITY_BLOCKS);
+        settles_on_best(world)
+    });
+    assert!(
+        are_paid == [true; 2],
+        "known issue: a deep rollback erases what became a gain too late"
+    );
 }
