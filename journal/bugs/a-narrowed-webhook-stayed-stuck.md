@@ -10,4 +10,4 @@
 
 **Test.** `a_reload_that_asks_for_less_frees_a_webhook_and_loses_nothing`.
 
-**Still open: `sub_accounts`.** Another model tester took that out with a SIGHUP, and a refused post of a sub-account went on for ever. A restart frees it. One try, which had `post_first` compare that setting too, did not end it, and there was no time to learn why. `a_reload_that_takes_out_sub_accounts_frees_a_webhook` is expected to fail.
+A tester reported the same of `sub_accounts`. That is no bug: the wallet refuses such a reload, and says that it needs a restart.

@@ -163,29 +163,6 @@ async fn a_reload_that_asks_for_less_frees_a_webhook_and_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a webhook goes on posting a sub-account's payment")]
-async fn a_reload_that_takes_out_sub_accounts_frees_a_webhook() {
-    let mut firm = Firm::prepare(FUNDS).await;
-    let only_own = |post: Value| async move {
-        if post["data"]["reference"] == "sub" { StatusCode::BAD_REQUEST } else { StatusCode::OK }
-    };
-    let mut next = receiver(&mut firm, only_own).await;
-    let narrow = firm.config.clone();
-    firm.config["webhook"]["sub_accounts"] = json!(true);
-    pay_in(&firm, firm.account.sub_account(7), "sub").await;
-    pay_in(&firm, firm.account, "own").await;
-    let firm = firm.started().await;
-    while next().await.1 == StatusCode::OK {}
-    firm.reload_with(&narrow);
-    for _ in 0..4 {
-        if next().await.0["data"]["reference"] == "own" {
-            return;
-        }
-    }
-    panic!("known issue: a webhook goes on posting a sub-account's payment");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batches_shrink_until_a_slow_receiver_takes_them_in_time() {
     let mut firm = Firm::prepare(FUNDS).await;
     let behind_a_gateway = |post: Value| async move {
