@@ -15,7 +15,7 @@ use headwater_tower::{Best, Forecast, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
-use super::turns::Turns;
+use super::turns::{Turns, weigh};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -155,10 +155,13 @@ impl Search {
             if !shown.outranks(Some(beaten)) {
                 return;
             }
+            let over = |it: &Certificate| {
+                manifest.gain(&member, [&it.header, &shown.header], terms.dispute_fee)
+            };
             let gain = match shown.header.last {
                 // It settles the head at once, with no contest.
                 true => Gain::OverFee,
-                false => manifest.gain(&member, [&beaten.header, &shown.header], terms.dispute_fee),
+                false => weigh(over(&best), over(beaten)),
             };
             if let Some(turns) = source.turns.get().take(gain, &terms, blocks_left)
                 && self.found.consider(shown).unwrap_or(false)

@@ -10,6 +10,13 @@ const LAST_TURN: u64 = 4;
 /// For other sources' turns, and for `Settle`.
 const KEPT_FEES: u64 = 4;
 
+/// What a certificate gains, given its gains over the best that `exit` has used, and over what the
+/// ledger would pay. A liar can lower the second with contests of its own, as often as it likes, so
+/// only the first is worth a contest at once. Either is worth a turn.
+pub fn weigh(over_own_best: Gain, over_ledger: Gain) -> Gain {
+    over_own_best.max(over_ledger.min(Gain::Unpriced))
+}
+
 /// The blocks that were left at each turn that one source has had.
 #[derive(Clone, Copy, Default)]
 pub struct Turns([Option<u64>; 3]);
@@ -86,6 +93,16 @@ mod tests {
         // That is what one yen counts as.
         let paid = contests(Gain::Unpriced);
         assert!(paid.len() <= 2, "known issue: whole units of a cheap asset cost three contests");
+    }
+
+    #[test]
+    fn a_liars_own_contests_earn_it_only_turns() {
+        assert_eq!(contests(weigh(Gain::UnderFee, Gain::OverFee)), [90, 15, 4]);
+    }
+
+    #[test]
+    fn a_gain_over_its_own_best_is_used_at_once_though_the_ledger_pays_as_much() {
+        assert_eq!(weigh(Gain::OverFee, Gain::UnderFee), Gain::OverFee);
     }
 
     #[test]
