@@ -302,6 +302,10 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A node that lacked its new keys took an order to close](bugs/an-order-with-no-key-to-send-it.md)
 - [A guard kept its last fee for `Settle`, though a contest would have gained more](bugs/the-last-fee-settled-a-loss.md)
 - [Marks that did not decode ended a start with a panic](bugs/undecodable-marks-ended-a-start.md)
+- [After a rollback, `claim --lists` said to fund a key that had enough](bugs/a-claim-blamed-its-key-for-a-rollback.md)
+- [A liar's own contests burnt an exit's fuel](bugs/a-liars-own-contests-burnt-an-exits-fuel.md)
+- [One rollback could erase a gain that looked small](bugs/a-rollback-erased-a-small-gain.md)
+- [`exit` weighed a gain against its own kit, and not the ledger's snapshot](bugs/an-exit-weighed-a-gain-against-its-own-kit.md)
 
 ### Disks that fail or hang
 
@@ -396,6 +400,10 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A leader with a thin link to one peer stays](bugs/a-thin-link-to-one-peer.md)
 - [A group approved although two nodes lacked the new fuel key](bugs/mates-lacked-the-new-fuel-key.md)
 - [Orders at a deposed leader](bugs/orders-at-a-deposed-leader.md)
+- [A leader that could not read hid its mates' history](bugs/a-leader-that-could-not-read-hid-its-mates-history.md)
+- [Clients' calls kept a group from closing](bugs/calls-kept-a-helpless-leader-in-office.md)
+- [Equally slow nodes passed the lead back and forth](bugs/equally-slow-nodes-pass-the-lead.md)
+- [Followers showed stale approvals](bugs/followers-showed-stale-approvals.md)
 
 ### History and catching up
 
@@ -456,6 +464,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Expired parts that a settlement needs never reached the store](bugs/needed-parts-never-reached-the-store.md)
 - [A settlement spoiled a store's folder that was out of use](bugs/a-settlement-spoiled-a-folder-out-of-use.md)
 - [A store whose history started late had no checkpoint](bugs/a-store-that-started-late-had-no-checkpoint.md)
+- [One damaged checkpoint in a store hid its sound copies](bugs/one-damaged-checkpoint-hid-its-copies.md)
 
 ### Amendments and trades
 
@@ -692,6 +701,17 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [An upgraded journal kept an heir to itself](bugs/an-upgraded-journal-kept-an-heir-to-itself.md)
 - [Disowning made an ended id payable](bugs/disowning-made-an-ended-id-payable.md)
 - [Three kinds of order get no final status](bugs/orders-that-cannot-end.md)
+- [A thief's copy from a closed book's account read `saved`](bugs/a-copy-from-a-closed-books-account-read-saved.md)
+- [A failure that a look was told needed a date again](bugs/a-failure-that-a-look-was-told-needed-a-date-again.md)
+- [A fast clock stopped all changes of customers' tokens](bugs/a-fast-clock-stopped-changes-of-tokens.md)
+- [A webhook kept posting what it no longer asked for](bugs/a-narrowed-webhook-stayed-stuck.md)
+- [A record's rivals doubled at each start](bugs/a-records-rivals-doubled-at-each-start.md)
+- [A slow receiver never got past a full batch](bugs/a-slow-receiver-never-got-past-a-full-batch.md)
+- [A standby waited for a partner that lacked a key](bugs/a-standby-waited-for-a-partner-with-no-key.md)
+- [A thief's adoption ended an old journal's earmark](bugs/a-thiefs-adoption-ended-an-old-journals-earmark.md)
+- [A widened cursor skipped the gap of a move](bugs/a-widened-cursor-skipped-the-gap-of-a-move.md)
+- [An adopted book that grew lost its place](bugs/an-adopted-book-that-grew-lost-its-place.md)
+- [Two things never passed between partners over a slow link](bugs/partners-over-a-slow-link.md)
 
 ### Deposits and withdrawals
 
@@ -797,6 +817,11 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [An archive's unproven manifest set the decimals](bugs/an-archives-unproven-manifest-set-decimals.md)
 - [Former keys could cut a dated statement short](bugs/former-keys-cut-a-dated-statement-short.md)
 - [The libraries dropped a report's `other_payments`](bugs/the-libraries-dropped-other-payments.md)
+- [`archive save --follow` ended as the head settled](bugs/a-follower-died-as-the-head-settled.md)
+- [A leaver said to ask again for its archive, for ever](bugs/a-leaver-said-to-ask-again-for-its-archive.md)
+- [A restored leaver called a short archive whole](bugs/a-restored-leaver-called-its-archive-whole.md)
+- [A withdrawal that waited for a place blamed the head](bugs/a-waiting-withdrawal-blamed-the-head.md)
+- [Another firm's archive could date the payout of an agreed end](bugs/an-archive-could-date-a-payout.md)
 
 ### Status, limits and connections
 
@@ -864,3 +889,4 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Bugs where the fixes for 0.9.0 met](bugs/where-the-fixes-met.md)
 - [The checker had no ledger for its twin's clients](bugs/the-checker-had-no-ledger-for-its-twin.md)
 - [Two checks excused too much](bugs/two-checks-excused-too-much.md)
+- [The checker could not upgrade from 0.8.0](bugs/the-checker-could-not-upgrade-from-0-8.md)

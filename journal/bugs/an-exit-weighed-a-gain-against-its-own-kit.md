@@ -6,6 +6,6 @@
 
 **Cause.** Against its own best, the newest gained nothing, and so needed a turn. The two before had used those up, though they cost no fee.
 
-**Fix.** A gain is measured from the higher of its own best and the ledger's certificate. One that is below that takes no turn, and is weighed again at each block.
+**Fix.** A gain is measured from the higher of its own best and the ledger's certificate. One that is below that takes no turn, and is weighed again at each block. Contesting such a gain at once [caused a new loss](a-liars-own-contests-burnt-an-exits-fuel.md), so it now takes a turn.
 
-**Test.** `an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit`.
+**Test.** `an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit`. It first asked for that contest at once. It now tells the tester's story, and asks for a contest in the next block with 14 left.

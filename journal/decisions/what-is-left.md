@@ -8,10 +8,10 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ### Fixes that no tester has tried
 
-Contests' turns and last fees, the second fixes of `claim`, closes in doubt, a close through a hung mate, and a late store's checkpoint. Thieves' endings were only read.
+The last changes to contests' turns, to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
-`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come a thief's links, as rival endings have no total order.
+`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come the turns of contests, where two fixes in a row each caused new losses, and a thief's links, as rival endings have no total order.
 
 ### Checks that ask too little
 
@@ -20,7 +20,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Check | What it can hide |
 |---|---|
 | The wallets' simulator allows `saved` for a thief's copy behind a gap or in a stranger's book, an `Undated` refusal beside such a copy, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
-| A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. Two of the last 500,000 failed. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
+| A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
 | The simulator changes no group's members. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
 | The timed test of old connections takes the best of up to eight trials. Those in which every trial counts use virtual time, or blocks that the test makes. | A guard that is only sometimes slow. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
@@ -34,8 +34,11 @@ Many new tests were written with their fixes, and were not run without them. Eac
 |---|---|
 | Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
 | Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
-| Moves | A head that `init --after` went into is noted only in the journals that it was given. |
-| Commands | `claim` tries no other folder's copy of a damaged checkpoint. After an agreed end, an archive's time of settlement is believed with no ledger. `statement --verify` shows that snapshots were signed, and not that they were saved. |
+| Moves | A head that `init --after` went into is noted only in the journals that it was given. A rerun that fails midway may leave a feed held. The `Rekey` that binds an account may void a spare change of key. |
+| Wallets | A `GET` with a wrongly old date may fix `head_settled` on a true payment. While the book's key is replaced, a webhook may stop with no error. While its member refuses for an amendment, a wallet may serve a reader that no move hears of. No test orders two changes of a token that overlap. |
+| Groups | An approval that waited at a paused follower may come after its take-back. Orders have no deadline at a leader that cannot commit. A restarted node knows of no peer's proposal until the next round. |
+| Disks and threads | Read errors leave a `lease.kept-N` file in each block. A node aborts if it cannot start a thread. A group that drops `keep_days` once split its history between two folders of its store. A restored leaver fills nothing in. |
+| Commands | `statement --verify` shows that snapshots were signed, and not that they were saved. |
 | The ledger | A mass close of 100 heads went as in 0.8.0, but before probes were repeated. A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places

@@ -108,16 +108,25 @@ async fn contests_for_cents() -> u128 {
 async fn an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit() {
     let Market { net, folder, .. } = &Market::new().await;
     let client = net.client(member(1)).unwrap();
-    let old = client.exit_kit().await.unwrap();
-    old.write(&folder.join("old.json")).unwrap();
+    let mut kits = vec![client.exit_kit().await.unwrap()];
+    kits[0].write(&folder.join("old.json")).unwrap();
+    // Two more that gain nothing, and are below the snapshot of the close.
+    for _ in 0..2 {
+        net.send(0, 0, 1).await;
+        kits.push(client.exit_kit().await.unwrap());
+    }
     net.send(1, 0, DEPOSIT / 2).await;
     let stale = client.exit_kit().await.unwrap().certificate;
     net.send(0, 1, DEPOSIT / 2).await;
-    let newest = client.exit_kit().await.unwrap();
+    kits.push(client.exit_kit().await.unwrap());
     net.members().for_each(|(_, process)| process.kill());
-    let (number, is_shown) = (newest.certificate.number(), Arc::new(AtomicBool::new(false)));
-    let shows = is_shown.clone();
-    let answer = async move || Json(if shows.load(SeqCst) { newest.clone() } else { old.clone() });
+    let number = kits[3].certificate.number();
+    let (shown, asked) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (shows, asks) = (shown.clone(), asked.clone());
+    let answer = async move || {
+        asks.fetch_add(1, SeqCst);
+        Json(kits[shows.load(SeqCst)].clone())
+    };
     let url = serve(Router::new().route("/v1/exit-kit", get(answer))).await;
 
     let (ledger, admin) = (net.ledger_client(), net.ledger_admin().unwrap());
@@ -147,9 +156,19 @@ async fn an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_
     };
     let stale_number = stale.number();
     net.close_with(member(0), stale).await.unwrap();
-    mine_until(stale_number).await;
-    is_shown.store(true, SeqCst);
-    assert!(!net.plan().spec.terms.is_second_half(mine_until(number).await));
+    let mut left = mine_until(stale_number).await;
+    for (kit, blocks_left) in [(1, net.plan().spec.terms.window_blocks / 2), (2, 15), (3, 14)] {
+        admin.mine(std::mem::replace(&mut left, blocks_left) - blocks_left).await.unwrap();
+        shown.store(kit, SeqCst);
+        let seen_at = asked.load(SeqCst) + 2;
+        let is_seen = || async {
+            anyhow::ensure!(asked.load(SeqCst) >= seen_at, "it has not asked");
+            Ok(())
+        };
+        wait_for(Some(&exit), is_seen).await.unwrap();
+    }
+    // In the very next block, which outlasts any rollback.
+    assert_eq!(mine_until(number).await, 13);
 }
 
 #[tokio::test(flavor = "multi_thread")]
