@@ -14,6 +14,6 @@ That also covers a second key that is stolen after a run has set it. Two more wa
 - A check that found an early spend refused the move, but left open a feed that was open. It now holds the feed, and a running wallet notices, as it looks at the file's inode and time for each page.
 - With no second run at all, the feed was open though the wallet's file had a new key. At the wallet's first start, that now holds it too, until its owner's move. We first did so at every start, and a model tester showed that an ordinary change of key then stopped the feed of an account that had moved with another journal.
 
-**Cost.** One `stat` for each page of a feed. If a second owner changes a key between the first owner's move and the wallet's first start, that feed waits for another run. A running wallet takes up a later `--credited` at its next start.
+**Cost.** One `stat` for each page of a feed. If a second owner changes a key between the first owner's move and the wallet's first start, that feed waits for another run, which is [an open bug](a-new-key-stops-a-moved-accounts-feed.md). A running wallet takes up a later `--credited` at its next start.
 
 **Tests.** `a_second_owners_feed_waits_if_its_key_is_revoked_between_two_runs_of_a_move`, and `tests/processes/wallet/repeated_moves.rs`.

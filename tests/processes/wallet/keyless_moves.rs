@@ -17,6 +17,10 @@ use super::next_heads::NEXT;
 use super::unfinished_moves::*;
 use crate::support::*;
 
+const INIT: &str = "wallet init --after ../first/journal";
+/// Stands for the option that sets the key in the wallet's file.
+const NEW_KEY: &str = "NEW_KEY";
+
 /// Its first head has paid the id `invoice` to the last of these, and has settled.
 async fn firm_that_has_paid(owning_member: usize) -> (Firm, Address, Address) {
     let (firm, till) = firm_with_a_till(2, owning_member).await;
@@ -36,9 +40,12 @@ fn pay(firm: &Firm, (from, key): (Address, &str), id: &str, to: Address) -> Resu
 
 fn assert_not_paid_again(firm: &Firm, from: (Address, &str), payee: Address) {
     let refusal = pay(firm, from, "invoice", payee).expect_err("it has paid again");
+    assert!(is_refusal_of_old_id(&refusal), "{refusal}");
+}
+
+fn is_refusal_of_old_id(refusal: &str) -> bool {
     // A command pays no id from an account whose book is another's.
-    let reasons = ["history is gone", "ids are in the book of"];
-    assert!(reasons.iter().any(|it| refusal.contains(it)), "{refusal}");
+    ["history is gone", "ids are in the book of"].iter().any(|it| refusal.contains(it))
 }
 
 fn by_second_owner(firm: &Firm) -> String {
@@ -173,4 +180,103 @@ async fn a_second_owner_moves_on_the_journal_of_a_standby_that_has_only_read_the
     let standby = firm.serve("standby", &config, init).await;
     run(&standby.home, &by_second_owner(&firm));
     assert_eq!(firm.net.client(NEXT).unwrap().balance(&till).await.unwrap().amount, 5000);
+}
+
+/// Its first head has settled. The key of its former address comes with it.
+async fn firm_with_a_former_address() -> (Firm, Address, SecretKey) {
+    let (mut firm, key) = (firm_with_heads(2).await, SecretKey::generate());
+    let former = Address::owner_only(key.public());
+    firm.config["accounts"]["desk"]["former"] = json!([former]);
+    firm.restart_with(&firm.config).await;
+    firm.pay("invoice", 100).await;
+    wind_up(&firm, &firm, 0).await;
+    (firm, former, key)
+}
+
+async fn role_after_init(firm: &Firm) -> Value {
+    let wallet = firm.serve("next", &firm.config_in(1), |home| _ = run(home, INIT)).await;
+    let status = wallet.status_when(|it| it["role"] == "paying" || it["role"] == "replaced").await;
+    status["role"].clone()
+}
+
+#[tokio::test]
+async fn a_former_address_holds_up_neither_a_new_wallet_nor_its_move() {
+    let (firm, ..) = firm_with_a_former_address().await;
+    assert_eq!(role_after_init(&firm).await, "paying");
+    run(&firm.home_with("moving", &firm.config_in(1)), &firm.move_from(0, "first"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a former key's thief bars a new wallet")]
+async fn a_former_keys_thief_does_not_bar_a_new_wallet() {
+    let (firm, former, stolen) = firm_with_a_former_address().await;
+    steal(&firm, (former, &stolen), Vec::new()).await;
+    let role = role_after_init(&firm).await;
+    assert_eq!(role, "paying", "known issue: a former key's thief bars a new wallet");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a former key's thief blocks a move")]
+async fn a_former_keys_thief_does_not_block_a_move() {
+    let (firm, former, stolen) = firm_with_a_former_address().await;
+    steal(&firm, (former, &stolen), Vec::new()).await;
+    let outcome = try_run(&firm.home_with("next", &firm.config_in(1)), &firm.move_from(0, "first"));
+    let refusal = outcome.err();
+    assert!(refusal.iter().all(|it| it.contains("can still grow")), "{refusal:?}");
+    assert!(refusal.is_none(), "known issue: a former key's thief blocks a move");
+}
+
+/// The second owner's account has paid an id in the first head, and gets a new key for the next.
+/// `arrive` makes the new journal. Returns what a command then pays again under that id.
+async fn paid_again_by_till(arrive: impl FnOnce(&Firm, &Path, &dyn Fn(&str))) -> u64 {
+    let (firm, till) = firm_of_two_owners(2).await;
+    let payee = Address::owner_only(SecretKey::generate().public());
+    let order = json!({
+        "id": "invoice", "account": "till", "to": payee, "amount": "100", "created_at": Time::now(),
+    });
+    assert_eq!(ended(&firm, "/v1/payments", order).await["status"], "saved");
+    wind_up(&firm, &firm, 0).await;
+    let (owner, mut config) = (second_owners_key(&firm), firm.config_in(1));
+    let new_key = format!("--new-key {}", new_key(&firm, "new.key").public());
+    config["accounts"]["till"] = json!({ "key": "../new.key", "address": till });
+    let rekey = |change: &str| {
+        let change = change.replace(NEW_KEY, &new_key);
+        firm.run_in(1, &format!("rekey {till} {change} --only head --key {owner}")).unwrap();
+    };
+    arrive(&firm, &firm.home_with("next", &config), &rekey);
+    firm.net.pay(NEXT, Output::new(100, till)).await.unwrap();
+    if let Err(refusal) = pay(&firm, (till, "new.key"), "invoice", payee) {
+        assert!(is_refusal_of_old_id(&refusal), "{refusal}");
+    }
+    firm.net.client(NEXT).unwrap().balance(&payee).await.unwrap().amount
+}
+
+#[tokio::test]
+async fn an_account_that_has_its_key_at_init_pays_no_old_id_again() {
+    let paid = paid_again_by_till(|_, home, rekey| {
+        rekey(NEW_KEY);
+        run(home, INIT);
+    });
+    assert_eq!(paid.await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unbound account pays an old id again")]
+async fn an_account_that_gets_its_key_after_init_pays_no_old_id_again() {
+    let paid = paid_again_by_till(|_, home, rekey| {
+        rekey("--no-key");
+        run(home, INIT);
+        rekey(NEW_KEY);
+    });
+    assert_eq!(paid.await, 0, "known issue: an unbound account pays an old id again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unbound account pays an old id again")]
+async fn an_account_that_gets_its_key_after_another_owners_move_pays_no_old_id_again() {
+    let paid = paid_again_by_till(|firm, home, rekey| {
+        run(home, &firm.move_from(0, "first"));
+        rekey(NEW_KEY);
+    });
+    assert_eq!(paid.await, 0, "known issue: an unbound account pays an old id again");
 }

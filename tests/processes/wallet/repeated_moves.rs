@@ -102,3 +102,32 @@ async fn a_new_key_stops_no_feed_once_the_wallet_has_run() {
     wallet.restart_with(&config).await;
     assert!(!is_held(&wallet).await);
 }
+
+/// Both owners have moved, the second with the journal in the folder `second_home`. Its account then gets
+/// a new key, before the wallet's first start. No key has spent in the new head.
+async fn is_held_after_both_moves(second_home: &str) -> bool {
+    let (firm, till) = firm_of_two_owners(2).await;
+    wind_up(&firm, &firm, 0).await;
+    let (command, owner) = (firm.move_from(0, "first"), second_owners_key(&firm));
+    let mut config = firm.config_in(1);
+    let [early, _] = ["early", "elsewhere"].map(|it| firm.home_with(it, &config));
+    run(&early, &command);
+    run(&early.with_file_name(second_home), &command.replace(&firm.owner_key(), &owner));
+    let key = new_key(&firm, "new.key").public();
+    firm.run_in(1, &format!("rekey {till} --new-key {key} --key {owner}")).unwrap();
+    config["accounts"]["till"] = json!({ "key": "../new.key", "address": till });
+    let take = |to: &Path| std::fs::rename(early.join("journal"), to.join("journal")).unwrap();
+    is_held(&firm.serve("next", &config, take).await).await
+}
+
+#[tokio::test]
+async fn a_new_key_stops_no_feed_of_an_account_that_has_moved_with_this_journal() {
+    assert!(!is_held_after_both_moves("early").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new key stops a moved account's feed")]
+async fn a_new_key_stops_no_feed_of_an_account_that_has_moved_with_another_journal() {
+    let is_held = is_held_after_both_moves("elsewhere").await;
+    assert!(!is_held, "known issue: a new key stops a moved account's feed");
+}

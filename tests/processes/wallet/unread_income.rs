@@ -465,3 +465,30 @@ async fn a_former_address_puts_no_gap_into_a_new_sub_accounts_feed() {
     let page = first_page(&next, "?sub=8").await;
     assert!(page["payments"].is_array(), "{page}");
 }
+
+/// No journal has opened it, and nobody has read its income of 250, of which a command has `spent` some.
+async fn first_page_of_unopened_sub_account(spent: u64) -> Value {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let (sub, key) = (firm.account.sub_account(7), firm.folder.path().join("desk.key"));
+    firm.net.pay(member(1), Output::new(250, sub)).await.unwrap();
+    let from = format!("--from {sub} --key {} --own-member", key.display());
+    firm.run_in(0, &format!("pay {} {spent} {from}", firm.payee)).unwrap();
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
+    next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    first_page(&next, "?sub=7").await
+}
+
+#[tokio::test]
+async fn a_sub_account_that_a_command_has_spent_from_has_a_gap() {
+    assert_eq!(first_page_of_unopened_sub_account(249).await["error"]["code"], "pruned");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an emptied sub-account's feed has no gap")]
+async fn a_sub_account_that_a_command_has_emptied_has_a_gap() {
+    let page = first_page_of_unopened_sub_account(250).await;
+    assert!(page["payments"].is_array() || page["error"]["code"] == "pruned", "{page}");
+    assert!(!page["payments"].is_array(), "known issue: an emptied sub-account's feed has no gap");
+}
