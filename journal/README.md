@@ -306,6 +306,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A liar's own contests burnt an exit's fuel](bugs/a-liars-own-contests-burnt-an-exits-fuel.md)
 - [One rollback could erase a gain that looked small](bugs/a-rollback-erased-a-small-gain.md)
 - [`exit` weighed a gain against its own kit, and not the ledger's snapshot](bugs/an-exit-weighed-a-gain-against-its-own-kit.md)
+- [Lying sources can use up an exit's turns](bugs/lying-sources-can-use-up-an-exits-turns.md)
 
 ### Disks that fail or hang
 

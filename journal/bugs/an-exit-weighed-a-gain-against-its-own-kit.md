@@ -8,4 +8,4 @@
 
 **Fix.** A gain is measured from the higher of its own best and the ledger's certificate. One that is below that takes no turn, and is weighed again at each block. Contesting such a gain at once [caused a new loss](a-liars-own-contests-burnt-an-exits-fuel.md), so it now takes a turn.
 
-**Test.** `an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit`. It first asked for that contest at once. It now tells the tester's story, and asks for a contest in the next block with 14 left.
+**Test.** `certificates_below_the_ledgers_use_up_none_of_an_exits_turns`. It first asked for that contest at once. It now tells the tester's story, and asks for a contest in the next block with 14 left. A second reader found that stricter on turns and looser on timing.

@@ -8,10 +8,10 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ### Fixes that no tester has tried
 
-The last changes to contests' turns, to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
+The last changes to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
-`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come the turns of contests, where two fixes in a row each caused new losses, and a thief's links, as rival endings have no total order.
+`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come the turns of contests, where [three fixes in a row each caused new losses](../bugs/lying-sources-can-use-up-an-exits-turns.md), and a thief's links, as rival endings have no total order.
 
 ### Checks that ask too little
 

@@ -96,6 +96,57 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: two cents leave the newest certificate no turn")]
+    fn the_newest_certificate_gets_a_turn_after_two_cents() {
+        // It gains nothing yet, but a cheat can still contest with a worse one below it.
+        let gain = |left| if left >= SAFE_TURN { Gain::Small } else { Gain::UnderFee };
+        let last = contests_at((1..=180).rev(), gain).pop();
+        assert!(
+            last < Some(SAFE_TURN),
+            "known issue: two cents leave the newest certificate no turn"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a real gain after two cents waits for the last turn")]
+    fn a_real_gain_after_two_cents_is_contested_in_time_for_a_rollback() {
+        let gain = |left| if left >= SAFE_TURN { Gain::Small } else { Gain::Unpriced };
+        assert!(
+            contests_at((1..=180).rev(), gain).contains(&(SAFE_TURN - 1)),
+            "known issue: a real gain after two cents waits for the last turn"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an exit keeps four fees and loses a real gain")]
+    fn a_real_gain_gets_a_turn_after_a_bought_block_while_fees_are_left() {
+        let terms = Terms { window_blocks: 180, ..Terms::default() };
+        let spent = Turns([90, SAFE_TURN, LAST_TURN].map(Some));
+        let turns = spent.at(UNBROKEN_RUN_BLOCKS, KEPT_FEES);
+        assert!(
+            turns.take(Gain::Unpriced, &terms, LAST_TURN).is_some(),
+            "known issue: an exit keeps four fees and loses a real gain"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: three liars and bought blocks burn the reserve")]
+    fn lying_sources_leave_a_fee_for_an_honest_one() {
+        let terms = Terms { window_blocks: 180, ..Terms::default() };
+        let (gain, mut fees) = (weigh(Gain::UnderFee, Gain::OverFee), 12u64);
+        for windows in [8, 1, 1] {
+            let mut turns = Turns::default();
+            for left in (0..windows).flat_map(|_| (1..=UNBROKEN_RUN_BLOCKS).rev()) {
+                turns = turns.at(left, fees);
+                if let Some(after) = turns.take(gain, &terms, left) {
+                    (turns, fees) = (after, fees.saturating_sub(1));
+                }
+            }
+        }
+        assert!(fees > 0, "known issue: three liars and bought blocks burn the reserve");
+    }
+
+    #[test]
     fn a_liars_own_contests_earn_it_only_turns() {
         assert_eq!(contests(weigh(Gain::UnderFee, Gain::OverFee)), [90, 15, 4]);
     }

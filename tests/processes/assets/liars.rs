@@ -105,7 +105,7 @@ async fn contests_for_cents() -> u128 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_exit_weighs_a_gain_against_the_ledgers_snapshot_if_that_is_past_its_kit() {
+async fn certificates_below_the_ledgers_use_up_none_of_an_exits_turns() {
     let Market { net, folder, .. } = &Market::new().await;
     let client = net.client(member(1)).unwrap();
     let mut kits = vec![client.exit_kit().await.unwrap()];
