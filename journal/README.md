@@ -713,6 +713,10 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A widened cursor skipped the gap of a move](bugs/a-widened-cursor-skipped-the-gap-of-a-move.md)
 - [An adopted book that grew lost its place](bugs/an-adopted-book-that-grew-lost-its-place.md)
 - [Two things never passed between partners over a slow link](bugs/partners-over-a-slow-link.md)
+- [A former key's thief bars a new wallet, and blocks its move](bugs/a-former-keys-thief-blocks-a-move.md)
+- [A new key before the wallet's first start stops a moved account's feed](bugs/a-new-key-stops-a-moved-accounts-feed.md)
+- [After a move, an emptied sub-account's feed has no gap](bugs/an-emptied-sub-accounts-feed-has-no-gap.md)
+- [An account that could not be bound pays an old id again](bugs/an-unbound-account-pays-an-old-id-again.md)
 
 ### Deposits and withdrawals
 
