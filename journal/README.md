@@ -717,6 +717,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A new key before the wallet's first start stops a moved account's feed](bugs/a-new-key-stops-a-moved-accounts-feed.md)
 - [After a move, an emptied sub-account's feed has no gap](bugs/an-emptied-sub-accounts-feed-has-no-gap.md)
 - [An account that could not be bound pays an old id again](bugs/an-unbound-account-pays-an-old-id-again.md)
+- [A paid id reads `cancelled` after two books are joined](bugs/a-paid-id-reads-cancelled-after-a-join.md)
 
 ### Deposits and withdrawals
 

@@ -239,3 +239,10 @@ caught_by_seeds! {
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }
+
+#[test]
+#[should_panic(expected = "known issue: a paid id reads cancelled")]
+fn a_thiefs_cancellation_in_another_book_replaces_no_payment() {
+    let verdict = simulate_wallets(72_053_064).verdict;
+    assert!(verdict.is_ok(), "known issue: a paid id reads cancelled: {verdict:?}");
+}
