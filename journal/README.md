@@ -307,6 +307,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [One rollback could erase a gain that looked small](bugs/a-rollback-erased-a-small-gain.md)
 - [`exit` weighed a gain against its own kit, and not the ledger's snapshot](bugs/an-exit-weighed-a-gain-against-its-own-kit.md)
 - [Lying sources can use up an exit's turns](bugs/lying-sources-can-use-up-an-exits-turns.md)
+- [An inflated height got an honest member blamed](bugs/an-inflated-height-got-an-honest-member-blamed.md)
 
 ### Disks that fail or hang
 
@@ -466,6 +467,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A settlement spoiled a store's folder that was out of use](bugs/a-settlement-spoiled-a-folder-out-of-use.md)
 - [A store whose history started late had no checkpoint](bugs/a-store-that-started-late-had-no-checkpoint.md)
 - [One damaged checkpoint in a store hid its sound copies](bugs/one-damaged-checkpoint-hid-its-copies.md)
+- [A later checkpoint stopped a move](bugs/a-later-checkpoint-stopped-a-move.md)
 
 ### Amendments and trades
 

@@ -15,3 +15,9 @@ We keep a fix even if it slows the product. [The manual](../../docs/performance.
 
 The last row is from `scripts/failover.py --members 3 --entries 20000 --rate 1000`. We do not know why the main job's third run of 0.9.0 was so slow.
 In its first run the wallet still had 47,700 orders left at the end, so that run failed, and 27 balances were not audited.
+
+## Two later builds
+
+`b01517d2` had medians of 18\*, 14 and 14 ms on the main job, p99s of 50\*, 261 and 74 ms, and took 66, 68 and 66 µs. Beside it, 0.8.0 had 17, 16\* and 28\* ms, 111, 62\* and 353\* ms, and 61, 66 and 59 µs. The host was busy in the starred runs.
+
+`8f334b29` ran the main job in the same way. It had medians of 28, 14 and 15 ms, p99s of 125, 81 and 73 ms, and took 62, 69 and 69 µs. Beside it, 0.8.0 had 25, 16 and 14 ms, 88, 503 and 249 ms, and 64, 67 and 67 µs. The host was busy in the first three of those six runs.

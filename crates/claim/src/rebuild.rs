@@ -115,7 +115,8 @@ fn from_data(
 ) -> Result<Reached> {
     let (store, facts) = open_what_reads(ReadOnlyDisk::new(folder), manifest.head_id())?;
     for checkpoint in store.checkpoints().iter().filter(|it| it.number > newest_checkpoint) {
-        store.set_checkpoint_aside(checkpoint.number)?;
+        // That unlists it. Renaming its file then fails, as this disk is only read.
+        let _ = store.set_checkpoint_aside(checkpoint.number);
     }
     let load = |through| load_state(&store, &facts, manifest, rand::random(), through);
     // A checkpoint is only ever written for a certified round.

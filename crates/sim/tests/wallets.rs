@@ -246,3 +246,10 @@ fn a_thiefs_cancellation_in_another_book_replaces_no_payment() {
     let verdict = simulate_wallets(72_053_064).verdict;
     assert!(verdict.is_ok(), "known issue: a paid id reads cancelled: {verdict:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a paid id reads failed")]
+fn a_command_gives_no_later_failure_for_a_paid_id() {
+    let verdict = simulate_wallets(72_102_924).verdict;
+    assert!(verdict.is_ok(), "known issue: a paid id reads failed: {verdict:?}");
+}

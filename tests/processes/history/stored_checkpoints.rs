@@ -122,6 +122,19 @@ async fn a_store_with_a_limit_on_age_gives_the_whole_state_and_cannot_forge_it()
     assert!(error.contains("no header"), "{error}");
 }
 
+#[tokio::test]
+async fn a_data_folder_with_a_later_checkpoint_gives_the_final_state() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let client = pair.net.client(member(0)).unwrap();
+    let last = client.latest_snapshot().await.unwrap().header;
+    while client.latest_snapshot().await.unwrap().header.checkpoint.number <= last.number {
+        pair.trade(200).await;
+    }
+    pair.net.member(member(0)).stop().await.unwrap();
+    let (manifest, data) = (&pair.net.plan().manifests[0], pair.net.data_folder(member(0)));
+    assert_eq!(final_state(manifest, &last, Some(&data), None).unwrap().header(), &last);
+}
+
 /// An operator whose own folder falls short is told to try another member's.
 #[tokio::test]
 async fn a_data_folder_cannot_forge_the_final_state() {
