@@ -406,6 +406,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Clients' calls kept a group from closing](bugs/calls-kept-a-helpless-leader-in-office.md)
 - [Equally slow nodes passed the lead back and forth](bugs/equally-slow-nodes-pass-the-lead.md)
 - [Followers showed stale approvals](bugs/followers-showed-stale-approvals.md)
+- [A wiped follower stays halted](bugs/a-wiped-follower-stays-halted.md)
 
 ### History and catching up
 
