@@ -12,9 +12,16 @@ use crate::{
     ListRef, Manifest, PublicKey, Terms,
 };
 
-/// A window ends only after this many counted blocks in a row, in or after its second half. That is
-/// the longest replacement after a rollback, a block in which to notice it, and one to contest in.
+/// A window needs this many counted blocks in a row. That is the longest replacement after a
+/// rollback, a block in which to notice it, and one to contest in.
 pub const UNBROKEN_RUN_BLOCKS: u64 = FINALITY_BLOCKS + 3;
+
+/// The blocks left in a window when that run ends. From here on a bought block winds nothing back,
+/// and a contest that is offered here still outlasts any rollback.
+pub const RUN_ENDS_AT: u64 = UNBROKEN_RUN_BLOCKS;
+
+/// The blocks left when the run begins. A bought block during the run winds the window back to here.
+pub const RUN_BEGINS_AT: u64 = RUN_ENDS_AT + UNBROKEN_RUN_BLOCKS;
 
 /// The longest block time, for a ledger whose operator makes the blocks.
 pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
@@ -217,7 +224,7 @@ impl HeadOnLedger {
 pub enum Phase {
     Open,
     /// Closed at `height`. At `blocks_left` 0, the next block can `Settle` and cannot `Contest`.
-    /// Until then a block that does not count can raise it, to at most [`UNBROKEN_RUN_BLOCKS`].
+    /// Until then a block that does not count can raise it, to at most [`RUN_BEGINS_AT`].
     Closed {
         height: u64,
         blocks_left: u64,

@@ -46,6 +46,8 @@ pub(crate) enum Record {
     /// The calls before this were made under older rules than [`Rules::V5`].
     UpgradedToV5,
     Pledged(Box<Pledge>),
+    /// The calls before this were made under older rules than [`Rules::V6`].
+    UpgradedToV6,
 }
 
 pub(crate) struct Replayed {
@@ -91,6 +93,7 @@ impl Replayed {
             }
             Record::UpgradedToV4 => ledger.upgrade(Rules::V4),
             Record::UpgradedToV5 => ledger.upgrade(Rules::V5),
+            Record::UpgradedToV6 => ledger.upgrade(Rules::V6),
             Record::Pledged(pledge) => _ = ledger.pledge(&pledge),
             Record::WindowsHeld(heads) => _ = ledger.hold_windows(Held::These(heads)),
             Record::Time(time_ms) => {

@@ -95,8 +95,8 @@ impl Service {
             journal_damaged_at: AtomicU64::new(0),
             leases: Leases::new(leases_ms),
         };
-        if service.read(Ledger::rules)? < Rules::V5 {
-            service.commit(|ledger| Ok((ledger.upgrade(Rules::V5), vec![Record::UpgradedToV5])))?;
+        if service.read(Ledger::rules)? < Rules::V6 {
+            service.commit(|ledger| Ok((ledger.upgrade(Rules::V6), vec![Record::UpgradedToV6])))?;
         }
         // What was changed while running stays, but for the settings that this start changes.
         if config != launched_with {

@@ -33,8 +33,10 @@ pub enum Rules {
     V3,
     /// A certificate lists withdrawals as they were paid. But a rollback can change a deposit's tag.
     V4,
-    #[default]
+    /// A deposit keeps its tag. But a bought block can bring a window's last blocks back again and again.
     V5,
+    #[default]
+    V6,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -103,9 +105,10 @@ impl Ledger {
 
     /// Goes on under newer rules. No running window gets shorter, and none opens again.
     pub fn upgrade(&mut self, rules: Rules) {
-        self.state.rules = rules;
-        self.queue.exempt_disputes();
-        self.note_open_tags();
+        if std::mem::replace(&mut self.state.rules, rules) < Rules::V5 {
+            self.queue.exempt_disputes();
+            self.note_open_tags();
+        }
     }
 
     pub fn config(&self) -> Config {

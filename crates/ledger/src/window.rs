@@ -10,8 +10,8 @@ use crate::state::{Stage, State};
 use crate::{Block, Rules};
 
 /// What must still pass before a closed head can settle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Window {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Window {
     count_left: u64,
     /// A rollback's replacement blocks count, though no contest could get into them. So the second
     /// half must also have an unbroken run of counted blocks that is longer than any replacement.
