@@ -98,7 +98,14 @@ commands! {
 
 /// Runs a command's asynchronous work, and does not wait for the tasks that it leaves behind.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    block_on_runtime(tokio::runtime::Runtime::new()?, work)
+    block_on_runtime(runtime().build()?, work)
+}
+
+fn runtime() -> tokio::runtime::Builder {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // Unoptimised, as in the `demo` profile, a wallet's proofs overflow the usual 2 MiB.
+    builder.enable_all().thread_stack_size(8 << 20);
+    builder
 }
 
 fn block_on_runtime<T>(runtime: tokio::runtime::Runtime, work: impl Future<Output = T>) -> T {

@@ -5,7 +5,7 @@ use anyhow::Result;
 use headwater_format::{HeadAddress, HeadId};
 use headwater_wallet::{Past, Service, Setup};
 use serde_json::json;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 
 use crate::output::Output;
 
@@ -116,7 +116,7 @@ fn start_logging(out: Output) {
 }
 
 fn runtime() -> Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(HTTP_THREADS).enable_all().build()?)
+    Ok(super::runtime().worker_threads(HTTP_THREADS).build()?)
 }
 
 fn lines(accounts: &BTreeMap<String, HeadAddress>) -> String {
