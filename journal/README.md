@@ -824,6 +824,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [An archive alone hid an unfinished move](bugs/an-archive-hid-an-unfinished-move.md)
 - [Any true certificate passed as an archive's settlement](bugs/an-archives-false-settlement.md)
 - [An archive's unproven manifest set the decimals](bugs/an-archives-unproven-manifest-set-decimals.md)
+- [A statement that nobody signed was valid](bugs/a-statement-that-nobody-signed-was-valid.md)
 - [Former keys could cut a dated statement short](bugs/former-keys-cut-a-dated-statement-short.md)
 - [The libraries dropped a report's `other_payments`](bugs/the-libraries-dropped-other-payments.md)
 - [`archive save --follow` ended as the head settled](bugs/a-follower-died-as-the-head-settled.md)

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 
@@ -7,7 +8,7 @@ use headwater_format::{HeadAddress, PublicKey};
 use headwater_http::ServiceUrl;
 use headwater_reconcile::{
     Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Trust,
-    Written, is_statement,
+    Unproven, Written, is_statement,
 };
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
@@ -209,22 +210,30 @@ fn verify(file: &Path, manifest: &Path, out: Output) -> Result<()> {
     let unreadable = || format!("cannot read statements in JSON from {}", file.display());
     let (manifest, bytes) =
         (read_manifest(manifest)?, std::fs::read(file).with_context(unreadable)?);
-    let mut all = Vec::new();
+    let (mut all, mut unproven) = (Vec::new(), BTreeSet::new());
     for written in serde_json::Deserializer::from_slice(&bytes).into_iter::<Written>() {
         let written = written.with_context(unreadable)?;
-        all.push(written.verify(&manifest).context("the statement is NOT valid")?);
+        let signed = written.verify(&manifest).context("the statement is NOT valid")?;
+        all.push(signed);
+        unproven.extend(written.unproven(signed));
     }
     let signed = all.into_iter().min().with_context(unreadable)?;
-    let text = match signed {
+    let mut text = String::from(match signed {
         Signed::Balance => {
-            "and every member signed its opening and closing totals, with what others can spend"
+            "it adds up, and every member signed its opening and closing totals, with what others \
+             can spend"
         }
-        Signed::Snapshot => {
-            "and every member signed its snapshots, which state no account's balance"
-        }
-        Signed::Nothing => "but not both of its snapshots have a proof",
-    };
-    let text = format!("it adds up, {text}. A receipt proves each payment.");
-    out.result(&json!({ "valid": true, "signed": signed }), text);
+        Signed::Snapshot => "it adds up, and every member signed its snapshots and their times",
+    });
+    for part in &unproven {
+        text += "\nnot proven: ";
+        text += match part {
+            Unproven::Balances => "its balances, as the members sign no account's",
+            Unproven::Lines => "its lines. A receipt proves each payment",
+            Unproven::Saved => "that its last snapshot was saved. A receipt proves that too",
+            Unproven::Payout => "its payout, which only the main ledger shows",
+        };
+    }
+    out.result(&json!({ "valid": true, "signed": signed, "unproven": unproven }), text);
     Ok(())
 }

@@ -200,3 +200,36 @@ async fn a_statement_that_contradicts_itself_or_its_head_does_not_verify() {
         it["movements"] = vec![line].into();
     });
 }
+
+#[tokio::test]
+async fn an_accounts_statement_verifies_only_with_its_proofs_and_says_what_they_leave_open() {
+    let (net, node, _) = traded().await;
+    let at = net.folder(member(0));
+    let verify = "statement --verify made.json --manifest manifest.json";
+    run(&at, &format!("statement {} --out made.json {node}", customer(&net, 1)));
+    let made: Value = headwater_files::read_json(&at.join("made.json")).unwrap();
+    let assert_refused = |why: &str, edit: &dyn Fn(&mut Value)| {
+        let mut edited = made.clone();
+        edit(&mut edited);
+        std::fs::write(at.join("edited.json"), edited.to_string()).unwrap();
+        assert_fails(&at, "statement --verify edited.json --manifest manifest.json", why);
+    };
+    assert_refused("has no proof", &|it| it["closing"]["proof"] = Value::Null);
+    // With no closing time, nothing would bound those of the lines.
+    assert_refused("not the one that was signed", &|it| it["closing"]["time"] = Value::Null);
+    // A head's start needs no proof, so nothing may happen in it.
+    assert_refused("out of order", &|it| {
+        let mut lines = [it["movements"][0].clone(), it["movements"][0].clone()];
+        for (line, (kind, amount, balance)) in
+            lines.iter_mut().zip([("returned", "9", "9"), ("offer_ended", "-9", "0")])
+        {
+            (line["kind"], line["snapshot"]) = (kind.into(), 0.into());
+            (line["amount"], line["balance"]) = (amount.into(), balance.into());
+        }
+        (it["movements"], it["closing"]) = (json!(lines), it["opening"].clone());
+    });
+
+    assert_eq!(run(&at, verify)["unproven"], json!(["balances", "lines", "saved"]));
+    run(&at, &format!("statement {} --out made.json {node}", firm(&net)));
+    assert_eq!(run(&at, verify)["unproven"], json!(["lines", "saved"]));
+}

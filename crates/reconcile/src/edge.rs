@@ -105,17 +105,19 @@ impl Edge {
         let parts = u64::try_from(self.balance).ok().zip(u64::try_from(self.others_balance).ok());
         let balance = parts.and_then(|(own, others)| own.checked_add(others));
         let Some(EdgeProof { header, total }) = &self.proof else {
-            ensure!(self.snapshot > 0 || balance == Some(0), "a head starts empty");
-            ensure!(self.snapshot > 0 || self.time.is_none(), "a head's start has no time");
-            ensure!(self.snapshot == 0 || member.is_none(), "it lacks a proof");
-            return Ok(if self.snapshot == 0 { Signed::Balance } else { Signed::Nothing });
+            ensure!(
+                self.snapshot == 0,
+                "its snapshot {} has no proof. If that is from before release 0.5.0, start the \
+                 period at 0 and end it later, or make the statement from a verified archive",
+                self.snapshot
+            );
+            ensure!(balance == Some(0), "a head starts empty");
+            ensure!(self.time.is_none(), "a head's start has no time");
+            return Ok(Signed::Balance);
         };
         ensure!(header.verify(manifest)? == self.snapshot, "its proof is for another snapshot");
         let time_ms = self.time().and_then(|time| time.as_millisecond().try_into().ok());
-        ensure!(
-            self.time.is_none() || time_ms == header.header().time_ms(),
-            "its time is not the one that was signed"
-        );
+        ensure!(time_ms == header.header().time_ms(), "its time is not the one that was signed");
         let Some(member) = member else { return Ok(Signed::Snapshot) };
         let is_proven = |it| header.proves_total(manifest, member, (asset, it), total.as_ref());
         ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
@@ -131,7 +133,6 @@ fn proof_by(Backing { links, certificate, descent }: &Backing) -> HeaderProof {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Signed {
-    Nothing,
     Snapshot,
     Balance,
 }

@@ -35,4 +35,4 @@ pub use source::{Source, fetch_rounds, recent_certificate};
 pub use statement::{Bound, Given, Statement, Totals};
 pub use trust::Trust;
 pub use verify::{Verified, verify};
-pub use written::Written;
+pub use written::{Unproven, Written};

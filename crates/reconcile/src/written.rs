@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_format::{Address, HeadId, Manifest, PublicKey, Unit, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 
 use crate::edge::{Edge, Signed};
@@ -46,7 +46,28 @@ struct Line {
     reference_hex: Vec<u8>,
 }
 
+/// What a valid statement says, and no signature in it shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unproven {
+    /// The members sign no account's balance.
+    Balances,
+    /// Each has a receipt of its own.
+    Lines,
+    /// A head can settle below a snapshot that is signed and not yet saved.
+    Saved,
+    /// Only the main ledger shows it.
+    Payout,
+}
+
 impl Written {
+    /// What is left open by a statement of which [`Self::verify`] has found so much `signed`.
+    pub fn unproven(&self, signed: Signed) -> impl Iterator<Item = Unproven> {
+        let balances = (signed < Signed::Balance).then_some(Unproven::Balances);
+        let payout = self.paid_out.is_some().then_some(Unproven::Payout);
+        [balances, Some(Unproven::Lines), Some(Unproven::Saved), payout].into_iter().flatten()
+    }
+
     /// Returns how much is signed of the end that has less.
     pub fn verify(&self, manifest: &Manifest) -> Result<Signed> {
         let Self { head, owner, opening, movements, closing, .. } = self;
@@ -67,6 +88,7 @@ impl Written {
         let snapshots = movements.iter().map(|it| it.snapshot);
         ensure!(
             self.lines_of_rounds().all(|it| it.snapshot > opening.snapshot)
+                && (closing.snapshot > 0 || movements.is_empty())
                 && [opening.snapshot]
                     .into_iter()
                     .chain(snapshots)
