@@ -55,15 +55,14 @@ def _counted_blocks(ledger: Json, after: int, up_to: int) -> int:
 
 
 def _window_end(ledger: Json, close: int, window: int) -> int:
-    """The block that completes both the window's count and an unbroken run in or after its second half."""
-    height, counted, run = close, 0, 0
-    while counted < window or run < UNBROKEN_RUN:
+    """The block that ends the window. A congested one does not count, and begins the unbroken run again."""
+    height, left = close, window
+    while left > 0:
         height += 1
-        if height in ledger["congested"]:
-            run = run if run >= UNBROKEN_RUN else 0
-        else:
-            counted += 1
-            run += counted > window // 2
+        if height not in ledger["congested"]:
+            left -= 1
+        elif left > UNBROKEN_RUN:
+            left = max(left, 2 * UNBROKEN_RUN)
     return height
 
 

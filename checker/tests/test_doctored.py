@@ -165,7 +165,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     (
         "exit_is_bounded",
         "a flood broke the run",
-        {"ledger/0/congested": [135], "ledger/0/head/settled_height": 148},
+        {"ledger/0/congested": [125], "ledger/0/head/settled_height": 148},
     ),
     ("deposits_end_once", "both", {f"ledger/0/entries/{DEPOSITOR}/refund": "300"}),
     ("deposits_end_once", "neither", {f"ledger/0/entries/{LATE_DEPOSITOR}": {}}),

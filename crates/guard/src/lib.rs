@@ -3,10 +3,11 @@
 //! Ledger work is derived, not remembered: at every tip, [`Guard::offers`] works out from the
 //! ledger's state and the best certificate which transactions should exist. A rollback is just
 //! another tip, and a restart loses nothing. The little that a guard does remember only keeps its
-//! offers from competing with each other, and counts its contests.
+//! offers from competing with each other, and from costing more than four contests.
 
 mod amending;
 mod bidding;
+mod contest;
 mod dispute;
 mod fanout;
 mod fuel;
@@ -43,8 +44,7 @@ pub struct Knowledge<'a> {
     /// The highest certificate on disk.
     pub best: Option<&'a Certificate>,
     /// The highest that the owner had before the close, or has from its own disk, group or
-    /// watchtower. It is contested with at once. A higher `best` gets three contests from
-    /// mid-window on, and more at the window's end if each gains the owner over a fee.
+    /// watchtower. It is the fallback for when the ledger refuses `best`, which may be of a rival chain.
     pub own: Option<&'a Certificate>,
     /// Certificate 0, to open the head again if its opening is erased. While `best` is number 0,
     /// that will do.
@@ -70,10 +70,10 @@ pub struct Knowledge<'a> {
 impl<'a> Knowledge<'a> {
     /// All that a watchtower or an exit kit knows.
     pub fn of_certificate(best: Option<&'a Certificate>, closing: bool) -> Self {
-        let (first, approved, publish, would_publish) = Default::default();
+        let (own, first, approved, publish, would_publish) = Default::default();
         Self {
             best,
-            own: best,
+            own,
             first,
             approved,
             closing,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{HeadId, Terms, UNBROKEN_RUN_BLOCKS};
+use headwater_format::{HeadId, RUN_BEGINS_AT, RUN_ENDS_AT, Terms, UNBROKEN_RUN_BLOCKS};
 use headwater_mutants::mutant;
 
 use crate::state::{Stage, State};
@@ -13,8 +13,7 @@ use crate::{Block, Rules};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Window {
     count_left: u64,
-    /// A rollback's replacement blocks count, though no contest could get into them. So the second
-    /// half must also have an unbroken run of counted blocks that is longer than any replacement.
+    /// What is left of the run that rules before [`Rules::V6`] asked for, anywhere from mid-window on.
     run_left: u64,
 }
 
@@ -37,6 +36,7 @@ impl Held {
 }
 
 impl Window {
+    /// Under [`Rules::V6`], its first block takes the old run away.
     pub fn new(terms: &Terms) -> Self {
         Self { count_left: terms.window_blocks, run_left: UNBROKEN_RUN_BLOCKS }
     }
@@ -46,22 +46,44 @@ impl Window {
         self.count_left.max(self.run_left)
     }
 
-    fn after(self, block: &Block, terms: &Terms, rules: Rules) -> Self {
+    /// A rollback's replacement blocks count, though no contest could get into them. So a window
+    /// must have an unbroken run of counted blocks that is longer than any replacement. The run comes
+    /// before the last blocks, so that those come only once, and a guard need pay for them only once.
+    pub fn after(self, counts: bool, terms: &Terms) -> Self {
+        let Self { count_left, run_left } = self.after_with_old_run(counts, terms);
+        let run_ends_at = if mutant("run-in-the-last-blocks") { 0 } else { RUN_ENDS_AT };
+        let breaks_run = !counts && count_left > run_ends_at && !mutant("no-unbroken-run");
+        let count_left = match breaks_run {
+            true => count_left.max(run_ends_at + UNBROKEN_RUN_BLOCKS),
+            false => count_left,
+        };
+        // A window that an upgrade found too near its end for that run finishes its old one.
+        let has_run_ahead = count_left >= RUN_BEGINS_AT;
+        Self { count_left, run_left: if has_run_ahead { 0 } else { run_left } }
+    }
+
+    fn after_with_old_run(self, counts: bool, terms: &Terms) -> Self {
+        if counts {
+            let extends_run = self.count_left <= terms.window_blocks / 2;
+            let run_left = self.run_left.saturating_sub(extends_run.into());
+            Self { count_left: self.count_left.saturating_sub(1), run_left }
+        } else if self.run_left > 0 {
+            Self { run_left: UNBROKEN_RUN_BLOCKS, ..self }
+        } else {
+            self
+        }
+    }
+
+    fn after_block(self, block: &Block, terms: &Terms, rules: Rules) -> Self {
         let counts = |fee| fee < terms.dispute_fee || mutant("window-runs-in-flood");
-        let count_left = self.count_left.saturating_sub(1);
         match rules {
             Rules::V1 if counts(block.crowded_out_fee) => {
+                let count_left = self.count_left.saturating_sub(1);
                 Self { count_left, run_left: self.run_left.min(count_left) }
             }
             Rules::V1 => self,
-            _ if counts(block.clearing_fee) => {
-                let extends_run = terms.is_second_half(self.count_left);
-                Self { count_left, run_left: self.run_left.saturating_sub(extends_run.into()) }
-            }
-            _ if self.run_left > 0 && !mutant("no-unbroken-run") => {
-                Self { run_left: UNBROKEN_RUN_BLOCKS, ..self }
-            }
-            _ => self,
+            _ if rules < Rules::V6 => self.after_with_old_run(counts(block.clearing_fee), terms),
+            _ => self.after(counts(block.clearing_fee), terms),
         }
     }
 }
@@ -73,7 +95,7 @@ pub(crate) fn run_windows(state: &mut State, block: &Block, held: &Held) {
         if let Stage::Closed { height, window } = head.stage
             && height < block.height
         {
-            let window = window.after(block, &head.terms, state.rules);
+            let window = window.after_block(block, &head.terms, state.rules);
             if held.has(id) && window.blocks_left() == 0 {
                 continue;
             }

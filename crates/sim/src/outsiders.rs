@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Body, Certificate, Operation, Phase, Transfer, UNBROKEN_RUN_BLOCKS};
+use headwater_format::{Body, Certificate, Operation, Phase, RUN_BEGINS_AT, RUN_ENDS_AT, Transfer};
 use headwater_ledger::testkit::{Bidder, Move};
 use headwater_ledger::{Block, Included, TransferStatus};
 
@@ -71,7 +71,11 @@ impl World {
         let mut broken_run = 0;
         for (before, after) in before.into_iter().zip(self.windows()) {
             let Some((before @ 1.., after)) = before.zip(after) else { continue };
-            let most = if is_bought { before.max(UNBROKEN_RUN_BLOCKS) } else { before - 1 };
+            let most = match is_bought {
+                true if before > RUN_ENDS_AT => before.max(RUN_BEGINS_AT),
+                true => before,
+                false => before - 1,
+            };
             require!(P5, after <= most, "a window went from {before} blocks to {after}");
             broken_run = broken_run.max(after.saturating_sub(before));
         }

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
     Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, PublicKey, SecretKey, Sum,
-    Terms,
 };
 use headwater_guard::{Guard, exit_fuel};
 use headwater_http::retry::Retry;
@@ -17,7 +16,7 @@ use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
-use crate::follow::{Role, keep_guard};
+use crate::follow::keep_guard;
 use crate::{Best, KnownManifest, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
@@ -70,9 +69,6 @@ pub struct Forecast {
     /// The one that a contest must beat.
     #[serde(skip)]
     pub on_ledger: Certificate,
-    /// Those of the close. A manifest that is only announced may have others.
-    #[serde(skip)]
-    pub terms: Terms,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -174,14 +170,7 @@ impl Exit {
             ControlFlow::Continue(())
         };
         let mut views = self.views();
-        keep_guard(
-            &mut views,
-            guard,
-            best.clone(),
-            Role::Exit { may_close: self.may_close },
-            until_final,
-        )
-        .await
+        keep_guard(&mut views, guard, best.clone(), self.may_close, until_final).await
     }
 
     /// The ledger goes by the manifest of its own header, or of the certificate that comes with a close.
@@ -214,14 +203,13 @@ impl Exit {
         let (theirs, ours) = (&on_ledger.certificate.header, &best.header);
         let is_higher = on_ledger.accepts(best);
         let highest = if is_higher { ours } else { theirs };
-        let terms = match on_ledger.phase {
-            Phase::Open => manifest.at(highest.edition()).terms,
-            _ => view.terms(&manifest),
-        };
         let (header, steps, blocks_until_paid) = match on_ledger.phase {
             Phase::Settled { .. } => (theirs, vec![], 0),
             _ if highest.last => (highest, vec![Step::Settle], 1),
-            Phase::Open => (highest, vec![Step::Close, Step::Settle], terms.window_blocks + 2),
+            Phase::Open => {
+                let window = manifest.at(highest.edition()).terms.window_blocks;
+                (highest, vec![Step::Close, Step::Settle], window + 2)
+            }
             Phase::Closed { blocks_left, .. } if is_higher && blocks_left > 0 => {
                 (ours, vec![Step::Contest, Step::Settle], blocks_left + 1)
             }
@@ -237,7 +225,6 @@ impl Exit {
         Some(Forecast {
             head: header.head,
             on_ledger: on_ledger.certificate.clone(),
-            terms,
             member,
             phase: describe(view),
             snapshot: header.number,

@@ -12,16 +12,6 @@ use crate::KnownManifest;
 /// The highest verified certificate so far.
 pub type Best = Option<Arc<Certificate>>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// Its member may pass on certificates that a liar shows one by one. So after a close only the
-    /// first that is new counts as the member's own.
-    Watch,
-    Exit {
-        may_close: bool,
-    },
-}
-
 /// Contests and settles with the best certificate, and never closes. It needs no disk.
 pub async fn guard_alone(
     ledger: &LedgerClient,
@@ -32,7 +22,7 @@ pub async fn guard_alone(
     let manifest = Manifest::clone(&known.get());
     let mut views = Views::new(ledger, &manifest, fuel_key.public());
     let guard = Guard::new(manifest, fuel_key, None);
-    keep_guard(&mut views, guard, best, Role::Watch, |view, _, _| {
+    keep_guard(&mut views, guard, best, false, |view, _, _| {
         known.on_view(view);
         ControlFlow::Continue(())
     })
@@ -40,32 +30,25 @@ pub async fn guard_alone(
 }
 
 /// Runs `guard` at every view of the ledger and for every better certificate, until `at_view` breaks.
+/// With `closing`, it also closes an open head.
 pub(crate) async fn keep_guard<T>(
     views: &mut Views,
     mut guard: Guard,
     mut best: watch::Receiver<Best>,
-    role: Role,
+    closing: bool,
     mut at_view: impl FnMut(&HeadView, &Guard, &Lookout) -> ControlFlow<T>,
 ) -> T {
     let offers = Offers::start(views.client());
     let mut view = views.next().await;
-    let (mut own, mut is_own_fixed) = (best.borrow().clone(), false);
     loop {
         if let ControlFlow::Break(outcome) = at_view(&view, &guard, views.lookout()) {
             return outcome;
         }
         view = loop {
             let certificate = best.borrow_and_update().clone();
-            let is_limited = role == Role::Watch && view.shows_close();
-            if certificate != own && !(is_limited && is_own_fixed) {
-                (own, is_own_fixed) = (certificate.clone(), is_limited);
-            }
-            let closing = role == Role::Exit { may_close: true };
-            let knows = || Knowledge {
-                own: own.as_deref(),
-                ..Knowledge::of_certificate(certificate.as_deref(), closing)
-            };
-            for transfer in guard.offers(&view, &knows()) {
+            for transfer in
+                guard.offers(&view, &Knowledge::of_certificate(certificate.as_deref(), closing))
+            {
                 offers.send(transfer);
             }
             tokio::select! {

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::follow::{Role, keep_guard};
+use crate::follow::keep_guard;
 use crate::routes;
 use crate::sentry::Sentry;
 use crate::vault::Folder;
@@ -112,7 +112,7 @@ impl Tower {
                 tokio::join!(keep_folder_current(&sentry, &kit), take_up_kit(&sentry, &kit.path))
             } => {}
             program = staging.successor() => return Ok(Some(program)),
-            () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
+            () = keep_guard(&mut views, guard, sentry.best(), false, at_view) => {}
         }
         // The vault has all that the kit does, so a file that hangs or fails must not spoil a stop.
         if let Ok(Err(error)) = timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await {

@@ -531,5 +531,6 @@ async fn an_exit_goes_by_the_terms_of_the_close() {
     stage.post(stage.head.close(0, None)).await;
     let exit = Exit::new(stage.ledger.clone(), manifest.clone(), key.clone(), key).await.unwrap();
     assert_eq!(exit.manifest().get().terms, next.terms);
-    assert_eq!(exit.forecast(&kit).await.unwrap().terms, manifest.terms);
+    let forecast = exit.forecast(&kit).await.unwrap();
+    assert_eq!(forecast.blocks_until_paid, manifest.terms.window_blocks + 1);
 }

@@ -1,12 +1,11 @@
 mod files;
 mod search;
-mod turns;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use headwater_files::read_key;
-use headwater_format::Sum;
+use headwater_format::{Certificate, Sum};
 use headwater_tower::{Exit, Forecast, Step};
 use serde_json::json;
 use tokio::sync::watch;
@@ -21,7 +20,8 @@ const REPORT_BLOCKS: u64 = 10;
 /// Get a member's money out of a head with no node running: close, contest, settle, and wait
 /// until the payout is final.
 ///
-/// This ends the head for every member. If it is interrupted, run it again.
+/// This ends the head for every member. If it is interrupted, run it again. It fails, after
+/// printing the payout, if the head settled below a snapshot that it knows of.
 #[derive(clap::Args)]
 pub struct Args {
     /// An exit-kit.json, from the data folder of a node or watchtower. The data beside it is read
@@ -34,12 +34,15 @@ pub struct Args {
     /// A key with money on the main ledger for the fees. [default: the same as --key]
     #[arg(long, value_name = "FILE")]
     fuel_key: Option<PathBuf>,
-    /// A node to ask for a newer certificate. May be repeated.
+    /// A node to ask for a newer certificate. It cannot forge one, but it can hide one. May be repeated.
     #[arg(long, value_name = "URL,TOKEN_FILE[,CA_FILE]")]
     ask_node: Vec<Contact>,
-    /// A watchtower to ask for a newer certificate. May be repeated.
+    /// A watchtower to ask, likewise. May be repeated.
     #[arg(long, value_name = "URL,TOKEN_FILE[,CA_FILE]")]
     ask_tower: Vec<Contact>,
+    /// A snapshot that you know was saved. Close on no earlier one, and fail if the head settles on one.
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, hide_default_value = true)]
+    least_snapshot: u64,
     /// Send nothing: show the snapshot, the amount and the blocks to wait.
     #[arg(long)]
     dry_run: bool,
@@ -64,17 +67,29 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let exit = Exit::new(ledger, search.manifest.clone(), key, fuel_key).await?;
         let exit = if args.yes { exit } else { exit.without_closing() };
         let known = exit.manifest();
-        let unread = unread.into_iter().chain(search.learn(&known)?).collect();
-        let failures = search.ask().await;
+        let mut troubles = Vec::from_iter(unread.into_iter().chain(search.learn(&known)?));
+        troubles.extend(search.ask().await);
         let forecast = exit.forecast(&search.best()).await?;
-        let warnings = [unread, warnings(&forecast, &search, failures)].concat();
+        let warnings = [troubles.clone(), warnings(&forecast, &search.best())].concat();
         let plan = plan(&forecast, &warnings);
+        let is_recent_enough = || {
+            ensure!(
+                forecast.snapshot >= args.least_snapshot,
+                "the newest snapshot that can be used is {}, which is below --least-snapshot {}: \
+                 add a newer kit, --ask-node or --ask-tower",
+                forecast.snapshot,
+                args.least_snapshot
+            );
+            Ok(())
+        };
         if args.dry_run {
             out.result(&json!({ "forecast": forecast, "warnings": warnings }), plan);
-            return Ok(());
+            return is_recent_enough();
         }
         out.progress(plan);
+        // Once the head is closed, an old certificate is still better than none.
         if forecast.steps.contains(&Step::Close) {
+            is_recent_enough()?;
             ensure!(forecast.fuel >= forecast.fees, "{}", fuel_advice(&forecast));
             ensure!(
                 args.yes,
@@ -103,28 +118,49 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             paid = exit.run(search.subscribe(), report) => paid?,
             never = search.keep_asking(&known, tip.subscribe()) => never,
         };
-        print_payout(&paid, search.highest_seen(), out);
-        Ok(())
+        let passed_over = passed_over(&paid, &search.best(), args.least_snapshot);
+        troubles.extend(unproven(&paid.on_ledger));
+        print_payout(&paid, passed_over, &troubles, out);
+        match passed_over {
+            None => Ok(()),
+            Some(number) => bail!(
+                "the head settled on snapshot {}, and not on snapshot {number}. The payout is \
+                 final, and lacks any payments that only snapshot {number} has",
+                paid.snapshot
+            ),
+        }
     })
 }
 
-fn warnings(forecast: &Forecast, search: &Search, mut warnings: Vec<String>) -> Vec<String> {
-    let (snapshot, best) = (forecast.snapshot, search.best().number());
-    let is_unconfirmed = warnings.len() == search.source_count();
+/// The snapshot that the head should have settled on, if it is known not to have.
+fn passed_over(paid: &Forecast, best: &Certificate, least_snapshot: u64) -> Option<u64> {
+    let settled = &paid.on_ledger;
+    let is_covered = settled.header == best.header || settled.outranks(Some(best));
+    let least = Some(least_snapshot).filter(|&least| least > settled.number());
+    least.max((!is_covered).then(|| best.number()))
+}
+
+/// Only a head's last certificate shows that there is no newer one. A source's word does not.
+fn unproven(certificate: &Certificate) -> Option<String> {
+    (!certificate.header.last).then(|| may_be_old(certificate.number()))
+}
+
+fn may_be_old(snapshot: u64) -> String {
+    format!(
+        "a certificate newer than {snapshot} may exist, as a kit or a folder may be old, and a \
+         source may be behind or hide one. Any payments after snapshot {snapshot} are lost unless \
+         somebody contests in the window"
+    )
+}
+
+fn warnings(forecast: &Forecast, best: &Certificate) -> Vec<String> {
+    let (snapshot, best, mut warnings) = (forecast.snapshot, best.number(), Vec::new());
     if best > snapshot {
         warnings.push(format!("snapshot {best} cannot be used: the window is over, or the main ledger has a rival chain"));
     }
-    if forecast.can_be_contested && is_unconfirmed {
-        warnings.push(format!(
-            "a certificate newer than {snapshot} may exist: a kit or a copied folder may be old, and no node or watchtower \
-             has confirmed it. Payments after it are lost unless somebody contests in the window. \
-             Add --ask-node, --ask-tower or a newer kit if you can"
-        ));
-    } else if forecast.can_be_contested && forecast.steps.contains(&Step::Close) {
-        warnings.push(
-            "a newer certificate may exist by the time of the close, if the head is still saving"
-                .into(),
-        );
+    if forecast.can_be_contested {
+        let advice = "Give every kit that you have, and --ask-node or --ask-tower if you can";
+        warnings.push(format!("{}. {advice}", may_be_old(snapshot)));
     }
     if forecast.fuel < forecast.fees {
         warnings.push(fuel_advice(forecast));
@@ -159,13 +195,8 @@ fn plan(forecast: &Forecast, warnings: &[String]) -> String {
     )
 }
 
-fn print_payout(paid: &Forecast, best: u64, out: Output) {
+fn print_payout(paid: &Forecast, passed_over: Option<u64>, warnings: &[String], out: Output) {
     let Forecast { head, member, snapshot, amount, paid_to, pages_unpaid, .. } = paid;
-    if best > *snapshot {
-        out.progress(format_args!(
-            "warning: the head settled on snapshot {snapshot}, before {best} could be used"
-        ));
-    }
     if paid.lists_unpaid > 0 {
         out.progress(format_args!("{} lists of withdrawals are unpaid: any member's node pays them, and so does `headwater claim` with --all or --lists", paid.lists_unpaid));
     }
@@ -176,6 +207,7 @@ fn print_payout(paid: &Forecast, best: u64, out: Output) {
         &json!({
             "head": head, "member": member, "snapshot": snapshot, "amount": amount.to_string(),
             "assets": paid.assets, "paid_to": paid_to, "pages_unpaid": pages_unpaid,
+            "lists_unpaid": paid.lists_unpaid, "passed_over": passed_over, "warnings": warnings,
         }),
         format_args!(
             "paid {} to {paid_to}, by snapshot {snapshot}. The payout is final.",

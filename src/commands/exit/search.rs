@@ -1,6 +1,5 @@
 //! Finding the newest certificate: in files, and at nodes and watchtowers.
 
-use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,14 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use headwater_client::Client;
-use headwater_format::{Certificate, Gain, Manifest};
-use headwater_guard::supersedes;
+use headwater_format::{Certificate, Manifest, pace_ms};
 use headwater_http::{ServiceUrl, Token};
 use headwater_tower::{Best, Forecast, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
-use super::turns::{Turns, weigh};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -49,9 +46,6 @@ enum Service {
 struct Source {
     url: ServiceUrl,
     service: Service,
-    turns: Cell<Turns>,
-    /// The highest that it has shown since the exit began, verified.
-    shown: RefCell<Option<Certificate>>,
 }
 
 impl Source {
@@ -62,7 +56,7 @@ impl Source {
             true => Service::Tower(TowerClient::new(&url, token.secret(), ca_file)?),
             false => Service::Node(Client::new(&url, token.secret(), ca_file)?),
         };
-        Ok(Self { url, service, turns: Cell::default(), shown: RefCell::default() })
+        Ok(Self { url, service })
     }
 
     async fn best(&self) -> Result<Certificate> {
@@ -115,10 +109,6 @@ impl Search {
         self.found.best.subscribe()
     }
 
-    pub fn source_count(&self) -> usize {
-        self.sources.len()
-    }
-
     /// Asks every source at once, and returns what went wrong.
     pub async fn ask(&self) -> Vec<String> {
         let ask = async |source: &Source| {
@@ -128,65 +118,29 @@ impl Search {
         join_all(self.sources.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// The number of the highest certificate that was seen, even if it got no turn.
-    pub fn highest_seen(&self) -> u64 {
-        let shown = self.sources.iter().filter_map(|it| Some(it.shown.borrow().as_ref()?.number()));
-        shown.fold(self.best().number(), u64::max)
-    }
-
-    /// A certificate that turns up during the window still counts, in its source's [`Turns`].
+    /// Asks each source about once a block. The guard decides when a higher certificate is worth a fee.
     pub async fn keep_asking(
         &self,
         known: &KnownManifest,
         mut tip: watch::Receiver<Forecast>,
     ) -> ! {
-        let block_ms = tip.borrow().block_ms;
-        let heed = |source: &Source, now: &Forecast| {
-            let (member, blocks_left) =
-                (now.paid_to.owner, now.blocks_until_paid.saturating_sub(1));
-            // What it showed stays, though it may be gone by its turn.
-            let Some(shown) = source.shown.borrow().clone() else { return };
-            let manifest = known.get();
-            let terms = now.terms;
-            source.turns.update(|turns| turns.at(blocks_left, now.fuel / terms.dispute_fee.max(1)));
-            let best = self.best();
-            let beaten = if best.outranks(Some(&now.on_ledger)) { &best } else { &now.on_ledger };
-            // It keeps its turn, in case a rollback lowers the ledger's.
-            if !shown.outranks(Some(beaten)) {
-                return;
-            }
-            let over = |it: &Certificate| {
-                manifest.gain(&member, [&it.header, &shown.header], terms.dispute_fee)
-            };
-            let gain = match shown.header.last {
-                // It settles the head at once, with no contest.
-                true => Gain::OverFee,
-                false => weigh(over(&best), over(beaten)),
-            };
-            if let Some(turns) = source.turns.get().take(gain, &terms, blocks_left)
-                && self.found.consider(shown).unwrap_or(false)
-            {
-                source.turns.set(turns);
-            }
-        };
         let latest = tip.clone();
         let keep_asking = async |source: &Source| {
             loop {
-                tokio::time::sleep(Duration::from_millis(block_ms)).await;
-                if let Ok(new) = source.best().await {
-                    let mut shown = source.shown.borrow_mut();
-                    if supersedes(&new, shown.as_ref(), &known.get()) == Ok(true) {
-                        *shown = Some(new);
-                    }
+                let pause = Duration::from_millis(pace_ms(latest.borrow().block_ms));
+                tokio::time::sleep(pause).await;
+                // One of an unknown manifest cannot be verified, so a liar could fill memory with them.
+                if let Ok(shown) = source.best().await
+                    && shown.header.edition() <= known.get().edition()
+                {
+                    self.found.learn(&known.get());
+                    let _ = self.found.consider(shown);
                 }
-                heed(source, &latest.borrow());
             }
         };
-        // Turns come with the blocks, so that no slow source makes another miss one.
         let follow_blocks = async {
             while tip.changed().await.is_ok() {
                 self.found.learn(&known.get());
-                self.sources.iter().for_each(|source| heed(source, &latest.borrow()));
             }
         };
         tokio::join!(join_all(self.sources.iter().map(keep_asking)), follow_blocks);

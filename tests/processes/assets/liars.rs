@@ -20,22 +20,12 @@ async fn serve(routes: Router) -> String {
     url
 }
 
+/// A source shows one more cent before each stage, and a rollback erases the contest of the third.
 #[tokio::test(flavor = "multi_thread")]
-async fn cents_that_are_shown_one_by_one_outlast_the_deepest_rollback_and_cost_three_contests() {
-    assert_eq!(contests_for_cents().await, 3);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: cents cost three contests")]
-async fn cents_that_are_shown_one_by_one_cost_two_contests_and_are_all_paid() {
-    assert_eq!(contests_for_cents().await, 2, "known issue: cents cost three contests");
-}
-
-/// A source shows one more cent before each turn, and a rollback erases the contest of the second.
-async fn contests_for_cents() -> u128 {
+async fn cents_that_are_shown_one_by_one_outlast_a_rollback_and_cost_one_fee_a_stage() {
     let market @ Market { net, folder, .. } = &Market::new().await;
     let (client, mut kits) = (net.client(member(1)).unwrap(), Vec::new());
-    for _ in 0..5 {
+    for _ in 0..7 {
         market.pay(&format!("pay {} 0.01 --asset EUR", net.address(member(1)))).unwrap();
         kits.push(client.exit_kit().await.unwrap());
     }
@@ -79,7 +69,7 @@ async fn contests_for_cents() -> u128 {
     };
     mine_a_dispute(0).await;
     let window = net.plan().spec.terms.window_blocks;
-    for (kit, blocks_left) in [(1, window), (2, window / 2), (3, 15), (4, 3)] {
+    let show = async |kit: usize| {
         shown.store(kit, SeqCst);
         let seen_at = asked.load(SeqCst) + 2;
         let is_seen = || async {
@@ -87,25 +77,26 @@ async fn contests_for_cents() -> u128 {
             Ok(())
         };
         wait_for(Some(&exit), is_seen).await.unwrap();
+    };
+    for (kit, blocks_left) in [(1, window), (3, 26), (5, 13)] {
+        show(kit).await;
         admin.mine(head().await.blocks_left.unwrap() - blocks_left).await.unwrap();
-        if kit > 1 {
-            mine_a_dispute(kit).await;
-        }
-        if kit == 3 {
-            admin.mine(FINALITY_BLOCKS - 1).await.unwrap();
-            let mut rollback = Rollback::new(FINALITY_BLOCKS, Erased::Drop);
-            rollback.fork.push(Vec::new());
-            admin.roll_back(rollback).await.unwrap();
-            assert_eq!(head().await.certificate.number(), numbers[2]);
-            mine_a_dispute(kit).await;
-        }
+        mine_a_dispute(kit).await;
+        show(kit + 1).await;
+        assert_eq!(ledger.info().await.unwrap().queued, 0, "a stage has had two picks");
     }
-    // One fee was for the close.
-    (fees().await - before) / u128::from(net.plan().spec.terms.dispute_fee) - 1
+    admin.mine(FINALITY_BLOCKS - 2).await.unwrap();
+    let mut rollback = Rollback::new(FINALITY_BLOCKS - 1, Erased::Drop);
+    rollback.fork.push(Vec::new());
+    admin.roll_back(rollback).await.unwrap();
+    assert_eq!(head().await.certificate.number(), numbers[3]);
+    mine_a_dispute(6).await;
+    // One fee was for the close, and the erased contest's came back.
+    assert_eq!(fees().await - before, 4 * u128::from(net.plan().spec.terms.dispute_fee));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn certificates_below_the_ledgers_use_up_none_of_an_exits_turns() {
+async fn certificates_below_the_ledgers_use_up_none_of_an_exits_stages() {
     let Market { net, folder, .. } = &Market::new().await;
     let client = net.client(member(1)).unwrap();
     let mut kits = vec![client.exit_kit().await.unwrap()];
@@ -157,7 +148,7 @@ async fn certificates_below_the_ledgers_use_up_none_of_an_exits_turns() {
     let stale_number = stale.number();
     net.close_with(member(0), stale).await.unwrap();
     let mut left = mine_until(stale_number).await;
-    for (kit, blocks_left) in [(1, net.plan().spec.terms.window_blocks / 2), (2, 15), (3, 14)] {
+    for (kit, blocks_left) in [(1, 26), (2, 13), (3, 13)] {
         admin.mine(std::mem::replace(&mut left, blocks_left) - blocks_left).await.unwrap();
         shown.store(kit, SeqCst);
         let seen_at = asked.load(SeqCst) + 2;
@@ -168,7 +159,7 @@ async fn certificates_below_the_ledgers_use_up_none_of_an_exits_turns() {
         wait_for(Some(&exit), is_seen).await.unwrap();
     }
     // In the very next block, which outlasts any rollback.
-    assert_eq!(mine_until(number).await, 13);
+    assert_eq!(mine_until(number).await, 12);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -349,7 +349,7 @@ async fn an_exit_goes_on_without_files_whose_reads_hang() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most() -> Result<()> {
+async fn a_source_that_shows_certificates_one_by_one_costs_four_contests_at_most() -> Result<()> {
     let stage = Stage::start(Plan::new(spec(3))?).await?;
     let (net, mut kits) = (&stage.devnet, Vec::new());
     stage.save_kit("old.json").await?;
@@ -370,7 +370,7 @@ async fn a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most(
     let exit = "exit old.json --key head.key --fuel-key fuel.key --yes";
     stage.result_of(&format!("{exit} --ask-node {url},token")).await?;
     let disputes = (fees().await? - before) / u128::from(net.plan().spec.terms.dispute_fee);
-    assert!(disputes <= 4, "it paid for {disputes} disputes");
+    assert!(disputes <= 6, "it paid for {disputes} disputes");
     Ok(())
 }
 
@@ -419,7 +419,7 @@ async fn a_node_that_hangs_while_it_opens_its_folder_still_contests() -> Result<
 }
 
 #[tokio::test]
-async fn what_a_source_showed_before_its_turn_counts_though_it_is_gone_by_then() -> Result<()> {
+async fn what_a_source_showed_before_a_stage_counts_though_it_is_gone_by_then() -> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;
     let (net, mut kits) = (&stage.devnet, Vec::new());
     stage.save_kit("old.json").await?;
@@ -444,7 +444,7 @@ async fn what_a_source_showed_before_its_turn_counts_though_it_is_gone_by_then()
             (asked.load(SeqCst) > 3).then_some(()).context("it has stopped asking")
         })
         .await?;
-        net.ledger_admin()?.mine(WINDOW_BLOCKS / 2).await?;
+        stage.wait_for_contest_in_the_run(last).await?;
         stage.see_dispute_through(last).await
     };
     let (left, ()) = tokio::try_join!(stage.result_of(&exit), ledger_does)?;

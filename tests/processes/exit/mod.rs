@@ -4,6 +4,7 @@ mod damage;
 mod fuel;
 mod hangs;
 mod hung_stat;
+mod old_kits;
 mod slow_names;
 mod towers_word;
 
@@ -15,10 +16,10 @@ use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, Signal, Spec, wait_for};
 use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
 use headwater_format::{
-    Address, Asset, Body, Certificate, Entry, Hash, Output, SecretKey, ViewQuery,
+    Address, Asset, Body, Certificate, Entry, Hash, Output, RUN_BEGINS_AT, SecretKey, ViewQuery,
 };
 use headwater_guard::fuel_plan;
-use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, HeadStatus, Rollback};
 use headwater_marks::{Contact, Memory};
 use headwater_tower::TowerClient;
 use serde_json::Value;
@@ -124,6 +125,25 @@ impl Stage {
             head.blocks_left.is_some() && head.certificate.number() >= snapshot
         })
         .await
+    }
+
+    /// For a guard that may have used the window's first stage. Blocks wait for it meanwhile.
+    async fn wait_for_contest_in_the_run(&self, snapshot: u64) -> Result<()> {
+        let (ledger, admin) = (self.devnet.ledger_client(), self.devnet.ledger_admin()?);
+        let head = self.devnet.plan().manifests[0].head_id();
+        let head = async || ledger.head(head).await?.context("not open");
+        admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+        admin.mine(head().await?.blocks_left.context("not closed")? - RUN_BEGINS_AT).await?;
+        let is_contested = || async {
+            if ledger.info().await?.queued > 0 {
+                admin.mine(1).await?;
+            }
+            ensure!(head().await?.certificate.number() >= snapshot, "it is not contested");
+            Ok(())
+        };
+        wait_for(self.devnet.ledger(), is_contested).await?;
+        admin.set_block_ms(self.devnet.plan().spec.ledger.block_ms).await?;
+        Ok(())
     }
 
     async fn see_dispute_through(&self, snapshot: u64) -> Result<()> {

@@ -1,7 +1,7 @@
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Asset, Phase};
 use headwater_guard::{RESERVE_DISPUTES, fuel_plan, reserve_amount};
-use headwater_ledger::{Erased, Flood, Rollback, testkit};
+use headwater_ledger::{Flood, testkit};
 
 use crate::world::{WINDOW, World};
 
@@ -140,87 +140,6 @@ fn close_on_best(world: &mut World) {
     world.ledger.mine();
 }
 
-/// Makes a certificate in each block of the window. Returns the blocks, from 1, that had a contest.
-fn drip_certificates(world: &mut World) -> Vec<u64> {
-    let has_contest = |_: &u64| {
-        world.heads[0].certify();
-        !world.step().transactions.is_empty()
-    };
-    (1..=WINDOW).filter(has_contest).collect()
-}
-
-#[test]
-fn certificates_shown_after_the_close_earn_three_contests_from_mid_window_on() {
-    let mut world = alone_with(&only_the_reserve());
-    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
-    close_on_best(&mut world);
-    assert_eq!(drip_certificates(&mut world), [WINDOW / 2, 14, 3].map(|left| WINDOW - left + 1));
-    world.run_until(1, World::are_all_settled);
-}
-
-#[test]
-fn that_contest_is_made_again_with_the_highest_if_a_rollback_erases_it() {
-    let mut world = alone_with(&only_the_reserve());
-    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
-    close_on_best(&mut world);
-    world.heads[0].certify();
-    world.run(WINDOW / 2 + 3);
-    world.heads[0].certify();
-    world.roll_back(5, Erased::Drop);
-    world.run_until(WINDOW, World::are_all_settled);
-    world.assert_all_paid_by_best();
-}
-
-#[test]
-fn own_certificates_are_contested_with_at_once_until_only_the_fee_for_settle_is_left() {
-    let mut world = alone_with(&only_the_reserve());
-    close_on_best(&mut world);
-    assert_eq!(drip_certificates(&mut world), Vec::from_iter(1..RESERVE_DISPUTES));
-    world.run_until(1, World::are_all_settled);
-}
-
-#[test]
-fn a_last_fee_goes_to_the_first_contest_rather_than_to_settling_a_theft() {
-    let fee = testkit::terms().dispute_fee;
-    let mut world = alone_with(&[fee]);
-    close_on_best(&mut world);
-    world.heads[0].script.pay(0, 1, 500);
-    world.heads[0].certify();
-    world.run(2 * WINDOW);
-    world.grant(&world.heads[0].members[1].fuel.clone(), &[fee]);
-    world.run_until(2, World::are_all_settled);
-    world.assert_all_paid_by_best();
-}
-
-#[test]
-fn the_fee_for_settle_goes_to_a_later_contest_only_if_that_gains_more() {
-    let fee = testkit::terms().dispute_fee;
-    for (is_own, is_tower) in [(true, false), (false, false), (false, true)] {
-        for gain in [fee, fee + 1] {
-            let mut world = alone_with(&[fee, fee]);
-            let head = &mut world.heads[0];
-            let key = head.members[1].fuel.clone();
-            head.members[1].own = (!is_own).then(|| head.best.clone());
-            if is_tower {
-                let manifest = head.script.manifest.clone();
-                head.members[1].guard = headwater_guard::Guard::new(manifest, key.clone(), None);
-            }
-            close_on_best(&mut world);
-            world.heads[0].certify();
-            world.run(WINDOW / 2 + 2);
-            world.heads[0].script.pay(0, 1, gain);
-            world.heads[0].certify();
-            world.run(WINDOW);
-            assert_eq!(world.are_all_settled(), gain == fee);
-            if gain > fee {
-                world.grant(&key, &[fee]);
-                world.run_until(2, World::are_all_settled);
-                world.assert_all_paid_by_best();
-            }
-        }
-    }
-}
-
 #[test]
 fn neither_a_close_nor_routine_work_spends_the_fee_for_settle() {
     let fee = testkit::terms().dispute_fee;
@@ -276,79 +195,6 @@ fn fourteen_fees_become_a_reserve_in_entries_of_any_one_size() {
         });
         assert!(is_reached, "{count} entries: {:?}", world.heads[0].view(&world.ledger, 0).fuel);
     }
-}
-
-#[test]
-fn a_liars_certificate_does_not_use_up_the_turn_of_a_later_and_honest_one() {
-    for blocks_left in [WINDOW / 2 - 2, WINDOW / 4 - 2, 1] {
-        let mut world = alone_with(&only_the_reserve());
-        world.heads[0].members[1].own = Some(world.heads[0].best.clone());
-        close_on_best(&mut world);
-        world.heads[0].certify();
-        world.run(WINDOW - blocks_left);
-        world.heads[0].script.pay(0, 1, 500);
-        world.heads[0].certify();
-        world.run_until(WINDOW, World::are_all_settled);
-        world.assert_all_paid_by_best();
-    }
-}
-
-#[test]
-fn what_is_shown_with_fourteen_blocks_left_outlasts_a_rollback_at_the_windows_end() {
-    let mut world = alone_with(&only_the_reserve());
-    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
-    close_on_best(&mut world);
-    for _ in 0..=WINDOW - 14 {
-        world.heads[0].certify();
-        world.step();
-    }
-    world.run(12);
-    let mut rollback = Rollback::new(FINALITY_BLOCKS, Erased::Drop);
-    rollback.fork.push(Vec::new());
-    world.ledger.roll_back(&rollback).unwrap();
-    world.run_until(WINDOW, World::are_all_settled);
-    world.assert_all_paid_by_best();
-}
-
-/// Liars use up each turn as it comes. A certificate that is worth over a fee comes with `blocks_left`.
-fn show_a_gain_late(blocks_left: u64) -> World {
-    let mut world = alone_with(&only_the_reserve());
-    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
-    close_on_best(&mut world);
-    for _ in 0..WINDOW - blocks_left {
-        world.heads[0].certify();
-        world.step();
-    }
-    world.heads[0].script.pay(0, 1, testkit::terms().dispute_fee + 1);
-    world.heads[0].certify();
-    world
-}
-
-#[test]
-fn a_late_certificate_that_gains_more_than_its_fee_waits_for_no_turn() {
-    for blocks_left in 4..=13 {
-        let mut world = show_a_gain_late(blocks_left);
-        world.run(blocks_left - 2);
-        // All but the block that could have had its contest.
-        let mut rollback = Rollback::new(blocks_left - 3, Erased::Drop);
-        rollback.fork.push(Vec::new());
-        world.ledger.roll_back(&rollback).unwrap();
-        world.ledger.mine();
-        world.run_until(WINDOW, World::are_all_settled);
-        world.assert_all_paid_by_best();
-    }
-}
-
-#[test]
-fn gains_that_are_shown_one_by_one_leave_fuel_for_the_last_turn_and_the_settle() {
-    let mut world = show_a_gain_late(13);
-    for _ in 0..10 {
-        world.step();
-        world.heads[0].script.pay(0, 1, testkit::terms().dispute_fee + 1);
-        world.heads[0].certify();
-    }
-    world.run_until(WINDOW, World::are_all_settled);
-    world.assert_all_paid_by_best();
 }
 
 #[test]

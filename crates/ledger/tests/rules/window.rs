@@ -1,8 +1,8 @@
 //! The window against generated bidders, floods and rollbacks.
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Body, Certificate, UNBROKEN_RUN_BLOCKS};
-use headwater_ledger::testkit::{self, Bidder, LEDGER_ID, Move};
+use headwater_format::{Body, Certificate, RUN_BEGINS_AT, RUN_ENDS_AT, UNBROKEN_RUN_BLOCKS};
+use headwater_ledger::testkit::{Bidder, LEDGER_ID, Move};
 use headwater_ledger::{Config, Erased, Flood, Ledger, Rollback, Rules};
 use headwater_mutants::with_mutant;
 use proptest::prelude::*;
@@ -113,7 +113,7 @@ fn holds_against_any_bidder(rules: Rules) -> bool {
 
 #[test]
 fn a_block_has_the_best_dispute_or_does_not_count_and_then_was_paid_for_in_full() {
-    assert!(holds_against_any_bidder(Rules::V2));
+    assert!(holds_against_any_bidder(Rules::V6));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn the_generated_bidder_beats_the_first_rules() {
 #[test]
 fn bids_that_are_taken_back_through_a_void_dispute_are_paid_and_stop_nothing() {
     let config = Config { queue_tx: 1_000, ..Config::default() };
-    let (mut world, mut bidder, fresh) = closed_stale(Rules::V2, config);
+    let (mut world, mut bidder, fresh) = closed_stale(Rules::V6, config);
     world.bid(DISPUTE_FEE, contest(fresh.clone())).unwrap();
     Move::jam(DISPUTE_FEE + 1, 1_000).into_iter().for_each(|it| bidder.make(&mut world.ledger, it));
     let block = world.ledger.mine();
@@ -140,8 +140,39 @@ fn buy_block(world: &mut World) {
 }
 
 #[test]
-fn the_window_ends_only_after_an_unbroken_run_in_or_after_its_second_half() {
-    let (mut world, ..) = closed_stale(Rules::V2, Config::default());
+fn a_bought_block_begins_the_run_again_and_otherwise_costs_only_itself() {
+    for left in 1..=WINDOW {
+        let (mut world, ..) = closed_stale(Rules::V6, Config::default());
+        world.mine(WINDOW - left);
+        buy_block(&mut world);
+        assert_eq!(world.blocks_left(), if (14..=25).contains(&left) { 26 } else { left });
+    }
+}
+
+#[test]
+fn the_last_blocks_come_only_after_an_unbroken_run_and_then_only_once() {
+    let (mut world, ..) = closed_stale(Rules::V6, Config::default());
+    world.mine(WINDOW - RUN_BEGINS_AT);
+    for _ in 0..3 {
+        world.mine(UNBROKEN_RUN_BLOCKS - 1);
+        buy_block(&mut world);
+        assert_eq!(world.blocks_left(), RUN_BEGINS_AT);
+    }
+    world.mine(UNBROKEN_RUN_BLOCKS);
+    for left in (2..=RUN_ENDS_AT).rev() {
+        buy_block(&mut world);
+        assert_eq!(world.blocks_left(), left);
+        world.mine(1);
+    }
+    let late = world.head.certify();
+    world.run(contest(late));
+    world.run(world.settle());
+}
+
+/// A journal replays its blocks under the rules of their time.
+#[test]
+fn under_older_rules_the_run_could_be_the_last_blocks() {
+    let (mut world, ..) = closed_stale(Rules::V5, Config::default());
     world.mine(WINDOW / 2);
     for _ in 0..3 {
         world.mine(UNBROKEN_RUN_BLOCKS - 1);
@@ -155,11 +186,27 @@ fn the_window_ends_only_after_an_unbroken_run_in_or_after_its_second_half() {
 }
 
 #[test]
-fn after_that_run_a_bought_block_costs_only_itself() {
-    let (mut world, ..) = closed_stale(Rules::V2, Config::default());
-    world.mine(WINDOW - 2);
-    buy_block(&mut world);
-    assert_eq!(world.blocks_left(), 2);
+fn a_window_that_is_upgraded_never_ends_without_a_whole_run() {
+    for blocks in 0..2 * WINDOW {
+        let (mut world, ..) = closed_stale(Rules::V5, Config::default());
+        let mut run = 0;
+        for block in 0..3 * WINDOW {
+            if block == blocks {
+                let before = world.blocks_left();
+                world.ledger.upgrade(Rules::V6);
+                assert_eq!(world.blocks_left(), before);
+            }
+            run = if block % 12 == 0 { 0 } else { run + 1 };
+            if run == 0 {
+                buy_block(&mut world)
+            } else {
+                world.mine(1)
+            }
+            assert!(world.blocks_left() > 0, "upgraded after {blocks} blocks");
+        }
+        world.mine(RUN_BEGINS_AT - run);
+        assert_eq!(world.blocks_left(), 0);
+    }
 }
 
 /// Blocks between two rollbacks, true for each that a flooder buys, and the depth of the second.
@@ -181,15 +228,15 @@ fn holds_against_floods_and_rollbacks() -> bool {
     holds_in_each(prop::collection::vec(stretch(), 1..12))
 }
 
-/// The member comes at mid-window, and misses the first block after each rollback.
+/// The member comes when the run begins, and misses the first block after each rollback.
 fn holds_in_each(stretches: impl Strategy<Value = Vec<(Vec<bool>, u64, bool)>>) -> bool {
     holds(stretches, |stretches| {
-        let (mut world, _, fresh) = closed_stale(Rules::V2, Config::default());
+        let (mut world, _, fresh) = closed_stale(Rules::V6, Config::default());
         world.mine(FINALITY_BLOCKS);
         let calm = (vec![false; 2 * WINDOW as usize], 0, false);
         for (bought, depth, is_longer) in stretches.into_iter().chain([calm]) {
             for (index, is_bought) in bought.into_iter().enumerate() {
-                if index > 0 && testkit::terms().is_second_half(world.blocks_left()) {
+                if index > 0 && world.blocks_left() <= RUN_BEGINS_AT {
                     let _ = world.bid(DISPUTE_FEE, contest(fresh.clone()));
                 }
                 if is_bought { buy_block(&mut world) } else { world.mine(1) }
@@ -204,7 +251,7 @@ fn holds_in_each(stretches: impl Strategy<Value = Vec<(Vec<bool>, u64, bool)>>) 
 }
 
 #[test]
-fn floods_and_rollbacks_together_take_nothing_from_a_member_present_in_the_second_half() {
+fn floods_and_rollbacks_together_take_nothing_from_a_member_present_for_the_run() {
     assert!(holds_against_floods_and_rollbacks());
     assert_eq!(with_mutant("no-unbroken-run", holds_against_floods_and_rollbacks), Some(false));
 }
@@ -217,7 +264,7 @@ fn rollbacks_may_come_so_close_that_each_spares_only_two_blocks() {
 /// Twenty rollbacks of the greatest depth, `spacing` blocks apart, from just after a stale close.
 /// Returns what the ledger is left with.
 fn chain_after_rollbacks(spacing: u64, contests: bool, is_bought: impl Fn(u64) -> bool) -> World {
-    let (mut world, _, fresh) = closed_stale(Rules::V3, Config::default());
+    let (mut world, _, fresh) = closed_stale(Rules::V6, Config::default());
     for _ in 0..20 {
         for index in 0..spacing {
             if contests && index > 0 {

@@ -209,7 +209,7 @@ fn pages_paid_before_a_rollback_give_way_to_those_of_a_hidden_snapshot() -> Verd
 }
 
 #[test]
-fn a_certificate_first_shown_after_the_close_waits_for_mid_window_also_with_a_watchtower() -> Verdict
+fn a_certificate_first_shown_after_the_close_costs_a_node_and_its_watchtower_one_contest() -> Verdict
 {
     let setup = Setup { members: 2, liars: 1, towers: 1, ..Setup::default() };
     let mut world = World::funded(setup, 1)?;
@@ -222,8 +222,8 @@ fn a_certificate_first_shown_after_the_close_waits_for_mid_window_also_with_a_wa
     world.ask(0, Request::Close);
     world.run_blocks(3)?;
     world.show_certificate(1, 0, hidden);
-    world.run_blocks(world.setup.terms.window_blocks / 2 - 5)?;
-    assert_eq!(world.paths.count("ledger: Contest"), 0);
+    world.run_blocks(2)?;
+    assert_eq!(world.paths.count("ledger: Contest"), 1);
     world.vanish(1);
     world.await_payouts(0)?;
     assert_eq!(world.paths.count("ledger: Contest"), 1);

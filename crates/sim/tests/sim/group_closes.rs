@@ -248,7 +248,8 @@ fn a_node_contests_with_a_certificate_that_only_its_mate_had() {
         [(from, to), (to, from)]
             .into_iter()
             .try_for_each(|(from, to)| world.heal(Fault::Cut { from, to }))?;
-        world.run_blocks(4)?;
+        // It has contested with what it had, so its next stage begins with the run.
+        world.run_blocks(world.setup.terms.window_blocks - headwater_format::RUN_BEGINS_AT)?;
         assert_eq!(world.number_on_ledger(0), world.saved());
         Ok(())
     });

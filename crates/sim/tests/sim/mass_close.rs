@@ -50,6 +50,7 @@ fn run(case: Case, heads: usize, members: usize) -> Verdict {
         world.run_us(100_000)?;
     }
     let Terms { window_blocks: window, dispute_fee, .. } = world.setup.terms;
+    let dear_flood = Flood { fee: dispute_fee + 1, blocks: 2 * window };
     let (flood, target) = match case {
         Case::Cooperative => (Flood::default(), 4),
         Case::HalfStale | Case::OneLeft => (Flood::default(), window + EXIT_SLACK_BLOCKS),
@@ -59,8 +60,11 @@ fn run(case: Case, heads: usize, members: usize) -> Verdict {
         Case::Rollbacks => (Flood::default(), window + 30),
         // Only the simulator's own bound knows which blocks it buys.
         Case::Bidder => (Flood::default(), u64::MAX),
-        Case::DearFlood | Case::DearFloodAndRollbacks => {
-            (Flood { fee: dispute_fee + 1, blocks: 2 * window }, 3 * window + EXIT_SLACK_BLOCKS)
+        Case::DearFlood => (dear_flood, 3 * window + EXIT_SLACK_BLOCKS),
+        // The rollbacks put the heads that closed before the flood ahead of the rest. The block that
+        // their settlements fill then begins the others' run again.
+        Case::DearFloodAndRollbacks => {
+            (dear_flood, 3 * window + EXIT_SLACK_BLOCKS + UNBROKEN_RUN_BLOCKS - 1)
         }
     };
     close_all(&mut world, case);

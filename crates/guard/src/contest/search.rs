@@ -1,0 +1,404 @@
+//! Tries every play of a cheat against [`decide`], in the ledger's own [`Window`].
+//!
+//! The cheat owns all sources, so it chooses when the guard gets each certificate. It contests with
+//! any certificate, buys blocks, and rolls back up to 10 blocks whenever two have come since the last
+//! rollback. The guard may be away until the run begins, and may miss the block after a rollback.
+//!
+//! Certificates matter only by their order. So they are kept as 0, 2, 4 and so on, an odd number is
+//! a new one in between, and the cheat never runs out of them.
+
+use std::collections::HashSet;
+
+use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
+use headwater_format::{RUN_BEGINS_AT, RUN_ENDS_AT, Rank, Terms};
+use headwater_ledger::Window;
+use headwater_mutants::with_mutant;
+
+use super::{LAST_STAGE_AT, Pick, Ranked, decide};
+use crate::RESERVE_DISPUTES;
+
+const SPARED_BLOCKS: u8 = 2;
+
+impl Ranked for u8 {
+    fn rank(&self) -> Rank {
+        Rank { edition: 0, number: (*self).into() }
+    }
+}
+
+/// The head settles at least as high as the best certificate that the guard had at some moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Promise {
+    /// At the close, though it leaves after one block, if no flood or rollback follows.
+    AtClose,
+    /// When the run began, whatever follows.
+    BeforeRun,
+    /// When the run ended, unless both a bought block and a rollback follow.
+    AfterRun,
+    /// With three blocks left, unless a rollback follows.
+    AtEnd,
+}
+
+impl Promise {
+    fn blocks_left(self) -> u64 {
+        match self {
+            Self::AtClose => u64::MAX,
+            Self::BeforeRun => RUN_BEGINS_AT,
+            Self::AfterRun => RUN_ENDS_AT,
+            Self::AtEnd => LAST_STAGE_AT,
+        }
+    }
+
+    fn is_void(self, was_bought: bool, was_rolled_back: bool) -> bool {
+        match self {
+            Self::AtClose => was_bought || was_rolled_back,
+            Self::BeforeRun => false,
+            Self::AfterRun => was_bought && was_rolled_back,
+            Self::AtEnd => was_rolled_back,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Move {
+    Show,
+    Contest(u8),
+    Mine,
+    Buy,
+    /// The cheat settles on this tip as the one that its next rollback goes back to.
+    PlanRollback,
+    RollBack {
+        new_blocks: u8,
+        is_noticed: bool,
+    },
+    GuardComes,
+    GuardRestarts,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Tip {
+    window: Window,
+    certificate: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Rollback {
+    /// After so many more blocks.
+    Possible(u8),
+    Planned {
+        to: Tip,
+        depth: u8,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Presence {
+    NotYet,
+    Present,
+    MissesABlock,
+    Gone,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Play {
+    tip: Tip,
+    rollback: Rollback,
+    presence: Presence,
+    restarts_left: u8,
+    best: u8,
+    pick: Option<Pick<u8>>,
+    /// The highest that the guard has signed a contest with. Each is taken to cost a fee for good,
+    /// as the cheat can replay one that was erased.
+    signed: u8,
+    fees_left: u8,
+    /// Whether that contest waits for the next block.
+    is_offered: bool,
+    /// What the promise is owed, and what has happened since.
+    owed: u8,
+    was_bought: bool,
+    was_rolled_back: bool,
+    /// A fork that is shorter than what it erased has taken the window back past the promise's moment.
+    is_moment_over: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Game {
+    promise: Promise,
+    terms: Terms,
+    fees: u8,
+    restarts: u8,
+    /// Whether a rollback may put in fewer blocks than it erases.
+    has_short_forks: bool,
+}
+
+impl Game {
+    fn new(promise: Promise) -> Self {
+        let terms = Terms { window_blocks: MIN_WINDOW_BLOCKS, ..Terms::default() };
+        Self { promise, terms, fees: 4, restarts: 0, has_short_forks: true }
+    }
+
+    fn openings(&self) -> Vec<Play> {
+        let opening = |best, presence| Play {
+            tip: Tip { window: Window::new(&self.terms), certificate: 0 },
+            rollback: Rollback::Possible(0),
+            presence,
+            restarts_left: self.restarts,
+            best,
+            pick: None,
+            signed: 0,
+            fees_left: self.fees,
+            is_offered: false,
+            owed: if self.promise == Promise::AtClose { best } else { 0 },
+            was_bought: false,
+            was_rolled_back: false,
+            is_moment_over: false,
+        };
+        let presence = match self.promise {
+            Promise::AtClose => Presence::Present,
+            _ => Presence::NotYet,
+        };
+        [0, 2].map(|best| opening(best, presence).after_the_guard()).into()
+    }
+
+    fn after(&self, mut play: Play, next: Move) -> Play {
+        let before = play.blocks_left();
+        match next {
+            Move::Show => play.best = play.highest() + 1,
+            Move::Contest(certificate) => play.tip.certificate = certificate,
+            Move::Mine | Move::Buy => {
+                let counts = matches!(next, Move::Mine);
+                if counts && play.is_offered {
+                    play.tip.certificate = play.signed;
+                }
+                play.tip.window = play.tip.window.after(counts, &self.terms);
+                play.was_bought |= !counts;
+                play.rollback = match play.rollback {
+                    Rollback::Possible(blocks) => Rollback::Possible(blocks.saturating_sub(1)),
+                    Rollback::Planned { to, depth } => Rollback::Planned { to, depth: depth + 1 },
+                };
+                play.presence = match play.presence {
+                    _ if self.promise == Promise::AtClose => Presence::Gone,
+                    Presence::MissesABlock => Presence::Present,
+                    presence => presence,
+                };
+            }
+            Move::PlanRollback => play.rollback = Rollback::Planned { to: play.tip, depth: 0 },
+            Move::RollBack { new_blocks, is_noticed } => {
+                let Rollback::Planned { to, .. } = play.rollback else { unreachable!() };
+                let window = (0..new_blocks).fold(to.window, |it, _| it.after(true, &self.terms));
+                (play.tip, play.rollback) =
+                    (Tip { window, ..to }, Rollback::Possible(SPARED_BLOCKS));
+                if !is_noticed && play.presence == Presence::Present {
+                    play.presence = Presence::MissesABlock;
+                }
+            }
+            Move::GuardComes => play.presence = Presence::Present,
+            Move::GuardRestarts => (play.pick, play.restarts_left) = (None, play.restarts_left - 1),
+        }
+        let (now, moment) = (play.blocks_left(), self.promise.blocks_left());
+        let is_rollback = matches!(next, Move::RollBack { .. });
+        if before > moment && now <= moment && !play.is_moment_over {
+            (play.owed, play.was_bought, play.was_rolled_back) = (play.best, false, false);
+        }
+        play.is_moment_over |= is_rollback && before <= moment && now > moment;
+        play.was_rolled_back |= is_rollback;
+        if self.promise.is_void(play.was_bought, play.was_rolled_back) {
+            play.owed = 0;
+        }
+        // What can no longer matter must not tell two plays apart.
+        if play.owed == 0 || self.promise != Promise::AfterRun {
+            (play.was_bought, play.was_rolled_back) = (false, false);
+        }
+        if now <= RUN_BEGINS_AT && play.presence == Presence::NotYet {
+            play.presence = Presence::Present;
+        }
+        play.after_the_guard().renumbered()
+    }
+
+    /// The shortest play that breaks the promise, with the blocks left before each move but `Mine`.
+    fn loss(&self) -> Option<Vec<(u64, Move)>> {
+        let mut plays = Vec::from_iter(self.openings().into_iter().map(|play| (play, None)));
+        let mut seen: HashSet<_> = plays.iter().map(|(play, _)| *play).collect();
+        let (mut at, mut was_ever_owed) = (0, false);
+        while let Some(&(play, _)) = plays.get(at) {
+            let is_over = play.blocks_left() == 0 && matches!(play.rollback, Rollback::Possible(_));
+            if is_over && play.tip.certificate < play.owed {
+                let came_by = |&(from, _): &(usize, Move)| plays[from].1;
+                let steps = std::iter::successors(plays[at].1, came_by);
+                let mut story = Vec::from_iter(steps.map(|it| (plays[it.0].0.blocks_left(), it.1)));
+                story.retain(|(_, it)| !matches!(it, Move::Mine));
+                story.reverse();
+                return Some(story);
+            }
+            was_ever_owed |= play.tip.certificate < play.owed;
+            for next in play.moves(self.has_short_forks).into_iter().filter(|_| !is_over) {
+                let after = self.after(play, next);
+                if seen.insert(after) {
+                    plays.push((after, Some((at, next))));
+                }
+            }
+            at += 1;
+        }
+        assert!(was_ever_owed, "the search never put the promise to the test");
+        println!("{:?}: no loss in {} positions", self.promise, plays.len());
+        None
+    }
+
+    #[track_caller]
+    fn assert_safe(&self) {
+        if let Some(story) = self.loss() {
+            panic!("{:?} is broken by {story:?}", self.promise);
+        }
+    }
+}
+
+impl Play {
+    fn blocks_left(&self) -> u64 {
+        self.tip.window.blocks_left()
+    }
+
+    fn moves(&self, has_short_forks: bool) -> Vec<Move> {
+        let mut moves = Vec::new();
+        match self.rollback {
+            Rollback::Possible(0) => moves.push(Move::PlanRollback),
+            Rollback::Possible(_) => {}
+            Rollback::Planned { depth, .. } => {
+                for is_noticed in [true, false] {
+                    let forks = if has_short_forks { 0 } else { depth }..=depth + 1;
+                    moves.extend(forks.map(|new_blocks| Move::RollBack { new_blocks, is_noticed }));
+                }
+            }
+        }
+        if !matches!(self.rollback, Rollback::Planned { depth, .. } if depth == FINALITY_BLOCKS as u8)
+        {
+            moves.extend([Move::Mine, Move::Buy]);
+        }
+        if self.blocks_left() > 0 {
+            moves.push(Move::Show);
+            moves.extend((self.tip.certificate + 1..=self.highest() + 1).map(Move::Contest));
+            moves.extend((self.presence == Presence::NotYet).then_some(Move::GuardComes));
+            moves.extend((self.restarts_left > 0).then_some(Move::GuardRestarts));
+        }
+        moves
+    }
+
+    fn after_the_guard(mut self) -> Self {
+        self.is_offered = false;
+        if self.presence != Presence::Present || self.blocks_left() == 0 {
+            return self;
+        }
+        let on_ledger = self.tip.certificate;
+        let offer;
+        let accepts = |it: &u8| *it > on_ledger;
+        (self.pick, offer) =
+            decide(self.pick, self.blocks_left(), (Some(&self.best), None), accepts);
+        if let Some(offer) = offer {
+            if offer != self.signed && self.fees_left > 0 {
+                (self.signed, self.fees_left) = (offer, self.fees_left - 1);
+            }
+            // With no fee left, either the last one that it signed lands, or that fee is free again.
+            self.is_offered = self.signed > on_ledger;
+        }
+        self
+    }
+
+    fn certificates(&mut self) -> impl Iterator<Item = &mut u8> {
+        let base = match &mut self.rollback {
+            Rollback::Planned { to, .. } => Some(&mut to.certificate),
+            Rollback::Possible(_) => None,
+        };
+        let picked = self.pick.as_mut().map(|it| &mut it.certificate);
+        let always = [&mut self.tip.certificate, &mut self.best, &mut self.signed, &mut self.owed];
+        always.into_iter().chain(base).chain(picked)
+    }
+
+    fn highest(mut self) -> u8 {
+        self.certificates().map(|it| *it).max().unwrap_or(0)
+    }
+
+    /// All that no rollback can put above the ledger's certificate again become 0.
+    fn renumbered(mut self) -> Self {
+        let floor = match self.rollback {
+            Rollback::Planned { to, .. } => to.certificate,
+            Rollback::Possible(_) => self.tip.certificate,
+        };
+        let in_use = self.certificates().fold(0u32, |all, it| all | 1 << (*it).max(floor));
+        for certificate in self.certificates() {
+            let lower = in_use & ((1 << (*certificate).max(floor)) - 1);
+            *certificate = 2 * lower.count_ones() as u8;
+        }
+        self
+    }
+}
+
+#[test]
+fn two_fees_save_what_was_known_before_the_run_from_any_cheat() {
+    Game { fees: 2, ..Game::new(Promise::BeforeRun) }.assert_safe();
+}
+
+#[test]
+fn three_fees_save_what_was_known_after_the_run_from_floods_or_from_rollbacks() {
+    Game { fees: 3, ..Game::new(Promise::AfterRun) }.assert_safe();
+}
+
+#[test]
+fn four_fees_save_what_was_known_with_three_blocks_left_from_floods() {
+    Game::new(Promise::AtEnd).assert_safe();
+}
+
+#[test]
+fn a_guard_that_leaves_after_one_block_has_contested() {
+    Game { fees: 1, ..Game::new(Promise::AtClose) }.assert_safe();
+}
+
+#[test]
+fn the_default_window_is_as_safe_as_the_shortest() {
+    Game { fees: 2, terms: Terms::default(), ..Game::new(Promise::BeforeRun) }.assert_safe();
+}
+
+#[test]
+fn a_restart_costs_one_fee() {
+    Game { fees: 3, restarts: 1, ..Game::new(Promise::BeforeRun) }.assert_safe();
+    Game { fees: 5, restarts: 1, has_short_forks: false, ..Game::new(Promise::AtEnd) }
+        .assert_safe();
+}
+
+/// Those can take the window back to stages that the guard has forgotten.
+#[test]
+fn with_short_forks_a_restart_costs_no_more_than_a_window() {
+    Game { fees: 8, restarts: 1, ..Game::new(Promise::AtEnd) }.assert_safe();
+}
+
+#[test]
+fn each_of_those_fees_is_needed() {
+    for (promise, fees) in [(Promise::BeforeRun, 1), (Promise::AfterRun, 2), (Promise::AtEnd, 3)] {
+        assert!(Game { fees, ..Game::new(promise) }.loss().is_some(), "{promise:?}");
+    }
+}
+
+/// Without the rule, the cheat wins even against a guard that has its whole reserve.
+macro_rules! is_needed {
+    ($($test:ident: $rule:literal breaks $promise:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            let game = Game { fees: RESERVE_DISPUTES as u8, ..Game::new(Promise::$promise) };
+            let story = with_mutant($rule, || game.loss()).expect("the search has failed");
+            println!("{:?}", story.expect("no loss was found"));
+        }
+    )*};
+}
+
+is_needed! {
+    the_run_is_needed: "no-unbroken-run" breaks BeforeRun,
+    the_run_must_come_before_the_last_blocks: "run-in-the-last-blocks" breaks AtEnd,
+    the_first_stage_is_needed: "no-first-stage" breaks AtClose,
+    the_stage_for_the_run_is_needed: "no-stage-for-the-run" breaks BeforeRun,
+    the_stage_for_the_run_cannot_be_a_block_later: "late-stage-for-the-run" breaks BeforeRun,
+    the_stage_after_the_run_is_needed: "no-stage-after-the-run" breaks AfterRun,
+    the_stage_after_the_run_cannot_be_a_block_later: "late-stage-after-the-run" breaks AfterRun,
+    the_last_stage_is_needed: "no-last-stage" breaks AtEnd,
+    a_stage_must_have_one_pick_only: "any-number-of-picks" breaks BeforeRun,
+    a_stage_must_not_come_again: "stages-come-again" breaks AtEnd,
+    an_unused_stage_must_stay_open: "unused-stages-lapse" breaks BeforeRun,
+    a_pick_must_be_offered_again: "offer-a-pick-once" breaks BeforeRun,
+    only_the_pick_may_be_offered: "offer-the-newest" breaks BeforeRun,
+}
