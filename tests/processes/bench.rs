@@ -1,5 +1,7 @@
 //! The workload driver on real processes, and its audit on histories that were tampered with.
 
+mod small_copies;
+
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
@@ -80,6 +82,38 @@ fn a_stale_close_passes_the_audit_and_its_history_gives_the_same_report() {
     let one_host_of_two = audit_file(|history| history.run.hosts = 2);
     assert!(one_host_of_two["member_cpu_us_per_transfer"].is_null());
     assert!(one_host_of_two["member_cores"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
+fn the_report_has_each_members_stages_and_a_history_of_version_1_keeps_their_means() {
+    let (report, history) = &*RUN;
+    let members = report["member_stages_ms"].as_array().unwrap();
+    assert_eq!(members[0][0], "head 0 member 0");
+    assert!(members.len() > 1 && members[0][1] != members[1][1], "{members:?}");
+
+    let (folder, mut old, mut bytes) = (tempfile::tempdir().unwrap(), history.clone(), Vec::new());
+    old.host.unnamed_stages = old.host.node_stages.drain(..).flat_map(|it| it.1).collect();
+    write_history(&mut bytes, &old).unwrap();
+    let magic = b"headwater history 1\n";
+    let bytes = [magic, &bytes[magic.len()..bytes.len() - 4]].concat();
+    std::fs::write(folder.path().join("h"), bytes).unwrap();
+    let of_old = self::report(start(folder.path(), &["audit", "h"]));
+    assert_eq!(of_old["stages_ms"], report["stages_ms"]);
+}
+
+#[test]
+fn only_the_members_whose_disks_a_fault_strikes_get_the_test_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = std::fs::read_to_string(workload("stall")).unwrap();
+    let fault = "[[faults]]\nat_s = 1\nfor_s = 1\nkind = 'slow_disk'\nvalue = 5\nmembers = [1]\n";
+    std::fs::write(folder.path().join("w.toml"), text + fault).unwrap();
+    let report = report(start(folder.path(), &["bench", "w.toml", "--dir", "run"]));
+    assert_eq!(report["violations"], json!([]));
+    for (head, member) in [(0, 0), (0, 1), (1, 1)] {
+        let file = folder.path().join(format!("run/head-{head}/member-{member}/node.toml"));
+        let has_it = std::fs::read_to_string(file).unwrap().contains("[testing]");
+        assert_eq!(has_it, (head, member) == (0, 1), "head {head} member {member}");
+    }
 }
 
 #[test]
@@ -370,6 +404,6 @@ fn the_audit_follows_a_head_whose_members_keys_and_release_change() {
     let folder = tempfile::tempdir().unwrap();
     let report = report(start(folder.path(), &["bench", &workload("changes")]));
     assert_eq!(report["violations"], json!([]));
-    // A slow machine may not get to the later changes.
+    // A slow machine may not get to the later changes, which the clearing day's small copy waits for.
     assert!(report["notes"].to_string().contains("the leave at 1 s was done"), "{report}");
 }

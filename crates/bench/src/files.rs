@@ -1,7 +1,7 @@
 //! Histories and findings as files.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -10,7 +10,10 @@ use headwater_files::first_bytes;
 use crate::audit::{Findings, audit};
 use crate::history::History;
 
-const HISTORY_MAGIC: &[u8] = b"headwater history 1\n";
+const HISTORY_MAGIC: &[u8] = b"headwater history 2\n";
+/// Such a file ends before the last field, which is a list.
+const VERSION_1_MAGIC: &[u8] = b"headwater history 1\n";
+const EMPTY_LIST: &[u8] = &[0; 4];
 
 pub fn write_history(file: impl Write, history: &History) -> Result<()> {
     let mut writer = BufWriter::new(file);
@@ -28,15 +31,18 @@ pub fn write_findings(file: impl Write, findings: &Findings) -> Result<()> {
 /// Whether one of the two functions above wrote this file.
 pub fn is_output(file: File) -> bool {
     let start = first_bytes(file);
-    start.starts_with(HISTORY_MAGIC) || start.starts_with(br#"{"run":{"#)
+    [HISTORY_MAGIC, VERSION_1_MAGIC, br#"{"run":{"#].iter().any(|it| start.starts_with(it))
 }
 
 pub fn read_history(path: &Path) -> Result<Option<History>> {
     let mut reader = BufReader::new(File::open(path)?);
-    if !reader.fill_buf()?.starts_with(HISTORY_MAGIC) {
-        return Ok(None);
-    }
+    let lacking = match reader.fill_buf()?.get(..HISTORY_MAGIC.len()) {
+        Some(HISTORY_MAGIC) => &[],
+        Some(VERSION_1_MAGIC) => EMPTY_LIST,
+        _ => return Ok(None),
+    };
     reader.consume(HISTORY_MAGIC.len());
+    let mut reader = reader.chain(lacking);
     Ok(Some(borsh::from_reader(&mut reader).context("the history is damaged or cut short")?))
 }
 

@@ -43,9 +43,9 @@ pub struct HostRecord {
     pub member_disk_bytes: u64,
     /// For each node, its head and what it sent over its links.
     pub upload_bytes: Vec<(usize, u64)>,
-    /// For each node and stage of a round, in the last phase: its name, the rounds, and their time.
-    #[serde(default)]
-    pub stages: Vec<(String, u64, u64)>,
+    /// Only files of version 1 have these, which do not say whose they are.
+    #[serde(default, rename = "stages")]
+    pub unnamed_stages: Vec<StageTime>,
     /// Of the driver itself, over the same time.
     pub driver_cpu_us: u64,
     pub peak_member_rss_mib: f64,
@@ -54,7 +54,13 @@ pub struct HostRecord {
     pub blocks: Vec<BlockUse>,
     /// The longest from a block being due to its being durable, set-up included.
     pub slowest_block_ms: u64,
+    /// By the node's name, in the last phase.
+    #[serde(default)]
+    pub node_stages: Vec<(String, Vec<StageTime>)>,
 }
+
+/// A stage of a round: its name, the rounds that passed it, and their time in microseconds.
+pub type StageTime = (String, u64, u64);
 
 /// The most that any one member used at one time.
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

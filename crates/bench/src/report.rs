@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 
 use crate::audit::{Findings, HeadSummary, Recovery, Second};
-use crate::history::{BlockUse, Usage};
+use crate::history::{BlockUse, StageTime, Usage};
 use crate::workload::{Fault, FaultKind, Workload};
 
 /// The JSON has them all.
@@ -37,6 +37,8 @@ pub struct Report {
     pub driver_cores: f64,
     /// The mean time of each stage of a round at a member, in the last phase.
     pub stages_ms: Vec<(String, f64)>,
+    /// The same for each node that voted, by its name. The slowest sets every member's pace.
+    pub member_stages_ms: Vec<(String, Vec<(String, f64)>)>,
     pub recoveries: Vec<RecoveryReport>,
     pub faults: Vec<FaultReport>,
     pub heads: Vec<HeadSummary>,
@@ -149,6 +151,10 @@ impl Report {
         let wallets = heads.iter().find_map(|it| it.wallets.as_ref());
         let orders_ms = wallets.map_or(&[][..], |it| &it.longest_waits_ms);
         let fault = |it| FaultReport::new(it, &all.seconds, orders_ms);
+        let named_stages = record.node_stages.iter().flat_map(|it| &it.1);
+        let stages_ms = stage_means(named_stages.chain(&record.unnamed_stages));
+        let member_stages_ms =
+            record.node_stages.iter().map(|(node, it)| (node.clone(), stage_means(it.iter())));
         Ok(Self {
             name: workload.name.clone(),
             scale: run.scale,
@@ -171,7 +177,8 @@ impl Report {
                 .filter_map(|h| h.history_bytes_per_transfer)
                 .reduce(f64::max),
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
-            stages_ms: stage_means(&record.stages),
+            stages_ms,
+            member_stages_ms: member_stages_ms.filter(|it| !it.1.is_empty()).collect(),
             recoveries: recoveries.collect(),
             faults: workload.faults.iter().map(fault).collect(),
             heads,
@@ -231,18 +238,33 @@ impl Report {
             figure
                 .map_or(Ok(()), |figure| writeln!(f, "{what:20}{figure:.1} {unit} a transfer"))?;
         }
-        if !self.stages_ms.is_empty() {
-            let stages: Vec<_> =
-                self.stages_ms.iter().map(|(it, ms)| format!("{it} {ms:.2}")).collect();
-            writeln!(f, "stages in ms        {}", stages.join(", "))?;
+        writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)?;
+        self.stage_table(f)
+    }
+
+    fn stage_table(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.stages_ms.is_empty() {
+            return Ok(());
         }
-        writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)
+        write!(f, "\n{:24}", "stages in ms")?;
+        self.stages_ms.iter().try_for_each(|(stage, _)| write!(f, " {stage:>7}"))?;
+        let members = self.member_stages_ms.iter().map(|(node, means)| (node.as_str(), means));
+        for (node, means) in
+            [("all", &self.stages_ms)].into_iter().chain(members.take(LINES_PER_LIST))
+        {
+            write!(f, "\n{node:24}")?;
+            for (stage, _) in &self.stages_ms {
+                let mean = means.iter().find(|it| it.0 == *stage);
+                write!(f, " {:>7}", mean.map_or("-".into(), |(_, ms)| format!("{ms:.2}")))?;
+            }
+        }
+        writeln!(f)
     }
 }
 
-fn stage_means(stages: &[(String, u64, u64)]) -> Vec<(String, f64)> {
-    let mut sums: Vec<(String, u64, u64)> = Vec::new();
-    for stage @ (name, rounds, total_us) in stages.iter().filter(|it| it.1 > 0) {
+fn stage_means<'a>(stages: impl Iterator<Item = &'a StageTime>) -> Vec<(String, f64)> {
+    let mut sums: Vec<StageTime> = Vec::new();
+    for stage @ (name, rounds, total_us) in stages.filter(|it| it.1 > 0) {
         match sums.iter_mut().find(|sum| sum.0 == *name) {
             Some(sum) => (sum.1, sum.2) = (sum.1 + rounds, sum.2 + total_us),
             None => sums.push(stage.clone()),

@@ -217,8 +217,8 @@ impl Devnet {
         self.machine_folder(id).join(layout::DATA)
     }
 
-    /// Makes each of the machine's syncs take longer, until called with zero. Needs `disk_faults`,
-    /// with which a kill also loses every write that was not synced.
+    /// Makes each of the machine's syncs take longer, until called with zero. It must have
+    /// [the test disk](crate::MemberPlan::has_test_disk).
     pub fn set_sync_delay(&self, id: MachineId, delay: Duration) -> Result<()> {
         let folder = self.machine_folder(id);
         layout::write(&folder, layout::SYNC_DELAY, &delay.as_millis().to_string())

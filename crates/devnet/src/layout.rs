@@ -148,7 +148,7 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
     if let Some(history_mib) = plan.spec.history_mib {
         config.insert("history_mib".into(), (history_mib as i64).into());
     }
-    if plan.spec.disk_faults {
+    if member.has_test_disk {
         let testing = toml! {
             sync_delay_file = SYNC_DELAY
         };

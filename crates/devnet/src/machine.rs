@@ -60,6 +60,8 @@ pub struct MemberPlan {
     pub routes: BTreeMap<String, String>,
     /// The loopback port that it listens on in place of one of its own, which a proxy then takes.
     pub inner_ports: BTreeMap<u16, u16>,
+    /// Its syncs can be slowed, and a kill loses what it has not synced.
+    pub has_test_disk: bool,
 }
 
 impl MemberPlan {

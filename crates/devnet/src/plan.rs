@@ -68,6 +68,7 @@ impl Plan {
                         token: derive("token", head, member).to_string(),
                         routes: BTreeMap::new(),
                         inner_ports: BTreeMap::new(),
+                        has_test_disk: spec.disk_faults,
                     })
                 };
                 plans.push(plan(0)?);

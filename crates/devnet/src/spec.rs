@@ -29,7 +29,7 @@ pub struct Spec {
     /// Each member's `cores` setting. None shares out this machine's cores.
     pub cores: Option<usize>,
     pub history_mib: Option<u64>,
-    /// Lets [`Devnet`](crate::Devnet) slow down members' disks and cut their power.
+    /// Gives every machine [the test disk](crate::MemberPlan::has_test_disk).
     pub disk_faults: bool,
 }
 

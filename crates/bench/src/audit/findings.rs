@@ -128,7 +128,8 @@ impl Findings {
         sum.member_cpu_us += more.member_cpu_us;
         sum.member_disk_bytes += more.member_disk_bytes;
         sum.upload_bytes.extend(more.upload_bytes);
-        sum.stages.extend(more.stages);
+        sum.unnamed_stages.extend(more.unnamed_stages);
+        sum.node_stages.extend(more.node_stages);
         sum.driver_cpu_us += more.driver_cpu_us;
         sum.peak_member_rss_mib = sum.peak_member_rss_mib.max(more.peak_member_rss_mib);
         sum.slowest_block_ms = sum.slowest_block_ms.max(more.slowest_block_ms);

@@ -207,7 +207,7 @@ impl Host<'_> {
                 let is_hit = |id: &MemberId| {
                     let is_planned = fault.kind == FaultKind::Partition
                         && !self.stage.workload.has_groups(id.head);
-                    !is_planned && fault.hits_head(id.head) && fault.hits_member(id.member)
+                    !is_planned && fault.hits(*id)
                 };
                 targets.extend(ids.into_iter().filter(is_hit).map(Some));
             }

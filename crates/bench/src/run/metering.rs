@@ -57,12 +57,13 @@ pub(super) async fn ask_members(stage: Arc<Stage>, clock: Clock) {
             first.get(&id).and_then(|it| after.link_bytes_sent.checked_sub(it.link_bytes_sent));
         record.upload_bytes.extend(sent.map(|bytes| (id.member.head, bytes)));
         let stages = after.stages.into_iter().zip(before.get(&id).map_or(&[][..], |it| &it.stages));
-        record.stages.extend(stages.filter_map(|(new, old)| {
+        let stages = stages.filter_map(|(new, old)| {
             Some((
                 new.stage,
                 new.rounds.checked_sub(old.rounds)?,
                 new.total_us.checked_sub(old.total_us)?,
             ))
-        }));
+        });
+        record.node_stages.push((stage.devnet.plan().name(id), stages.collect()));
     }
 }

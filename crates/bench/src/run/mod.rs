@@ -200,9 +200,10 @@ fn note_departures(stage: &Stage, host: usize) {
         let how = "members keep unsynced writes in their own memory, and are killed";
         stage.note(format!("power_loss: {how}"));
     }
-    if has(FaultKind::Kill) && stage.devnet.plan().spec.disk_faults {
-        stage.note(
-            "kill: with power_loss or slow_disk in a run, it too loses unsynced writes".into(),
-        );
+    let on_test_disks = || stage.devnet.plan().members().filter(|it| it.has_test_disk);
+    let mut kills = stage.workload.faults.iter().filter(|it| it.kind == FaultKind::Kill);
+    if kills.any(|kill| on_test_disks().any(|member| kill.hits(member.id))) {
+        let whose = "at a member that a power_loss or a slow_disk strikes";
+        stage.note(format!("kill: {whose}, it too loses unsynced writes"));
     }
 }

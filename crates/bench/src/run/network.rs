@@ -28,6 +28,14 @@ pub struct Entrances {
 }
 
 pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Result<Plan> {
+    let mut plan = placed_plan(workload, options, at)?;
+    for id in plan.all_machines().map(MemberPlan::machine_id).collect::<Vec<_>>() {
+        plan.machine_mut(id).has_test_disk = workload.needs_test_disk(id.member);
+    }
+    Ok(plan)
+}
+
+fn placed_plan(workload: &Workload, options: &Options, at: &Placement) -> Result<Plan> {
     let mut spec = Spec::new(workload.groups().map(|group| group.members).collect());
     for (head, group) in workload.groups().enumerate() {
         spec.groups.extend(group.grouped().map(|member| MemberId { head, member }));
@@ -49,8 +57,6 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
     spec.member_funds.clear();
     spec.towers = options.towers;
     (spec.cores, spec.history_mib) = (options.member_cores, options.member_history_mib);
-    let needs_test_disk = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
-    spec.disk_faults = workload.faults.iter().any(|fault| needs_test_disk(fault.kind));
     let Some(cluster) = &options.cluster else { return Plan::new(spec) };
 
     // Hosts that differ in their files or settings get different keys, and cannot meet.

@@ -231,8 +231,10 @@ impl Operators {
         let account = account.as_str().context("the wallet has no account")?;
         std::fs::remove_file(folder.join(KEY_FILE))?;
         write_key(&folder.join(KEY_FILE), key)?;
+        let (new_key, ledger) = (key.public(), stage.devnet.plan().ledger_url());
+        let head = format!("--manifest manifest.json --ledger {ledger}");
         let command =
-            format!("rekey {account} --new-key {} --only head --key funds.key", key.public());
+            format!("rekey {account} --new-key {new_key} --only head --key funds.key {head}");
         firm.ask(stage, &command).await.map(drop)
     }
 

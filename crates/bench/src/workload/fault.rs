@@ -1,5 +1,6 @@
 //! A workload's faults: when they strike, and whom.
 
+use headwater_devnet::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::micros;
@@ -80,6 +81,10 @@ impl Fault {
 
     pub fn machine(&self) -> Machine {
         self.machine.unwrap_or(if self.kind.is_for_good() { Machine::All } else { Machine::Leader })
+    }
+
+    pub fn hits(&self, id: MemberId) -> bool {
+        self.hits_head(id.head) && self.hits_member(id.member)
     }
 
     pub fn hits_head(&self, head: usize) -> bool {

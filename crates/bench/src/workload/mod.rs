@@ -7,7 +7,7 @@ mod wallets;
 use std::ops::Range;
 
 use anyhow::Context;
-use headwater_devnet::MACHINE_NAMES;
+use headwater_devnet::{MACHINE_NAMES, MemberId};
 use serde::Deserialize;
 
 pub use fault::{Fault, FaultKind, Machine};
@@ -188,6 +188,13 @@ impl Workload {
     /// The faults that touch `head`, the ledger's among them.
     pub fn faults_of(&self, head: usize) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter(move |fault| fault.hits_head(head))
+    }
+
+    /// In a group it holds for every machine, as any may have the role that the fault names.
+    pub fn needs_test_disk(&self, id: MemberId) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::PowerLoss | FaultKind::SlowDisk) && fault.hits(id)
+        })
     }
 
     pub fn has_wallets(&self, head: usize) -> bool {

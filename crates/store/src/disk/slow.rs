@@ -7,7 +7,7 @@ use std::{fs::File, io, thread, time::Duration};
 use parking_lot::Mutex;
 
 use super::unsynced::{Change, Unsynced};
-use super::{Disk, DiskFile};
+use super::{Aligned, Disk, DiskFile};
 
 /// Keeps each open file's writes in this process until they are synced, and delays every sync.
 #[derive(Clone)]
@@ -39,7 +39,7 @@ impl SlowDisk {
     }
 
     fn wrap(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-        Arc::new(SlowFile { inner, delay: self.delay.clone(), unsynced: Mutex::default() })
+        Arc::new(SlowFile { inner, delay: self.delay.clone(), held: Mutex::default() })
     }
 }
 
@@ -93,59 +93,91 @@ impl Disk for SlowDisk {
 struct SlowFile {
     inner: Arc<dyn DiskFile>,
     delay: Arc<Delay>,
-    unsynced: Mutex<Unsynced>,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    changes: Unsynced,
+    /// The only change is a [`DiskFile::write_blocks`].
+    is_direct: bool,
 }
 
 impl SlowFile {
-    fn write_through(&self) -> io::Result<()> {
-        self.unsynced.lock().0.drain(..).try_for_each(|change| match change {
+    fn write_through(&self, held: &mut Held) -> io::Result<()> {
+        let is_direct = std::mem::take(&mut held.is_direct);
+        held.changes.0.drain(..).try_for_each(|change| match change {
+            Change::Write { offset, bytes } if is_direct => {
+                self.inner.write_blocks(offset, &Aligned::padded(&bytes))
+            }
             Change::Write { offset, bytes } => self.inner.write_at(offset, &bytes),
             Change::Resize(size) => self.inner.resize(size),
         })
+    }
+
+    fn hold(&self, change: Change) -> io::Result<()> {
+        let mut held = self.held.lock();
+        held.is_direct = false;
+        held.changes.0.push(change);
+        Ok(())
     }
 }
 
 impl DiskFile for SlowFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.unsynced.lock().size(self.inner.size()?))
+        Ok(self.held.lock().changes.size(self.inner.size()?))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let unsynced = self.unsynced.lock();
-        if unsynced.0.is_empty() {
-            drop(unsynced);
+        let held = self.held.lock();
+        if held.changes.0.is_empty() {
+            drop(held);
             return self.inner.read_at(offset, buffer);
         }
         let read_synced = |part: &mut [u8]| self.inner.read_at(offset, part);
-        unsynced.read_at(offset, buffer, self.inner.size()?, read_synced)
+        held.changes.read_at(offset, buffer, self.inner.size()?, read_synced)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.unsynced.lock().0.push(Change::Write { offset, bytes: bytes.to_vec() });
+        self.hold(Change::Write { offset, bytes: bytes.to_vec() })
+    }
+
+    /// Only the newest is held, as in a drive's own small cache. So a missing sync still loses
+    /// data, but a checkpoint does not pile up for one burst that stalls every log on the drive.
+    fn write_blocks(&self, offset: u64, blocks: &Aligned) -> io::Result<()> {
+        let mut held = self.held.lock();
+        if held.is_direct {
+            self.write_through(&mut held)?;
+        }
+        held.is_direct = held.changes.0.is_empty();
+        held.changes.0.push(Change::Write { offset, bytes: blocks.as_ref().to_vec() });
         Ok(())
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.unsynced.lock().0.push(Change::Resize(size));
-        Ok(())
+        self.hold(Change::Resize(size))
     }
 
     fn sync(&self) -> io::Result<()> {
         self.delay.wait();
-        self.write_through()?;
+        self.write_through(&mut self.held.lock())?;
         self.inner.sync()
+    }
+
+    fn uncache(&self) {
+        self.inner.uncache();
     }
 
     /// Such a write leaves nothing for a kill to lose, but cannot be slowed.
     fn durable_handle(&self) -> Option<Arc<File>> {
         let is_quick = self.delay.microseconds.load(Ordering::Relaxed) == 0;
-        self.inner.durable_handle().filter(|_| is_quick && self.unsynced.lock().0.is_empty())
+        self.inner.durable_handle().filter(|_| is_quick && self.held.lock().changes.0.is_empty())
     }
 }
 
 impl Drop for SlowFile {
     fn drop(&mut self) {
         // Closing a file loses nothing. A failure here is one that no sync was asked to report.
-        let _ = self.write_through();
+        let _ = self.write_through(&mut self.held.lock());
     }
 }

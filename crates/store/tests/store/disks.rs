@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::{fs, io, sync::Arc};
 
-use headwater_store::{Disk, FakeDisk, RealDisk, SlowDisk, open};
+use headwater_store::{Aligned, Disk, FakeDisk, RealDisk, SlowDisk, open};
 
 use crate::model::*;
 
@@ -46,6 +46,24 @@ fn the_slow_disk_holds_writes_back_until_they_are_synced() {
     assert_eq!(below.read_vec(0, 10).unwrap(), b"first part");
     file.sync().unwrap();
     assert_eq!(below.read_vec(0, 11).unwrap(), b"first\0\0next");
+}
+
+#[test]
+fn the_slow_disk_holds_back_only_the_newest_of_a_run_of_direct_writes() {
+    let inner = FakeDisk::new(1);
+    let file = SlowDisk::new(Arc::new(inner.clone())).create("a").unwrap();
+    let (below, block) = (inner.open("a").unwrap(), Aligned::padded(b"step"));
+    let step = block.as_ref().len() as u64;
+    for at in 0..4 {
+        file.write_blocks(at * step, &block).unwrap();
+        assert_eq!((file.size().unwrap(), below.size().unwrap()), ((at + 1) * step, at * step));
+    }
+    // What went into the cache must not be saved by a later direct write.
+    file.write_at(0, b"over").unwrap();
+    (4..6).for_each(|at| file.write_blocks(at * step, &block).unwrap());
+    assert_eq!(below.read_vec(0, 4).unwrap(), b"step");
+    file.sync().unwrap();
+    assert_eq!((below.read_vec(0, 4).unwrap(), below.size().unwrap()), (b"over".into(), 6 * step));
 }
 
 #[test]
