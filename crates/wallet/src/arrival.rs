@@ -13,6 +13,7 @@ use crate::{Due, EarlierHeads, MarkReader, Setup, keys};
 impl Setup {
     /// Only a mark keeps a later move from passing over this head, and paying its ids again.
     pub(crate) async fn require_mark(&self) -> Result<()> {
+        self.require_binding()?;
         let EarlierHeads { due, is_marked, .. } = EarlierHeads::read(&self.journal)?;
         if is_marked || due.is_empty() {
             return Ok(());

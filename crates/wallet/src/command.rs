@@ -27,14 +27,14 @@ use crate::journal::{Contents, Kind, Store, try_lock};
 use crate::report::explain_correction;
 use crate::{Node, Verifier};
 use freed::Freed;
-use progress::Progress;
+pub(crate) use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// Takes a line for the user.
-type Say = Arc<dyn Fn(String) + Send + Sync>;
+pub(crate) type Say = Arc<dyn Fn(String) + Send + Sync>;
 
 /// The member will not carry links for this token. No rerun helps until it has another.
 #[derive(Debug, thiserror::Error)]

@@ -5,7 +5,6 @@ mod credited;
 mod departures;
 mod early_spends;
 mod heritage;
-mod old_customers;
 mod revived_keys;
 mod successors;
 
@@ -31,7 +30,6 @@ use crate::verifier::Settlement;
 use crate::{Due, Journal, Node, Setup, Time, keys, learnt, moving, readers};
 pub use adoption::Adoption;
 pub use credited::Pockets;
-pub(crate) use old_customers::Customers;
 
 const BOOK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
 
@@ -101,7 +99,8 @@ pub(crate) struct Legacy {
     pub credited: Vec<String>,
     /// Only a move has these.
     pub due: Vec<Due>,
-    funded: Customers,
+    /// The journal counts as made only once every account is bound to a book with these ids.
+    awaits_binding: bool,
 }
 
 /// How a wallet service has begun a book.
@@ -176,8 +175,10 @@ impl Setup {
         credited: &[String],
         unused: &[HeadId],
     ) -> Result<Outlook> {
+        self.discard_unbound_journal()?;
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
+        let has_old_ids = matches!(past, Past::In(_) | Past::OnAnotherLedger(_));
         let mut legacy = match past {
             Past::Unsaid => match self.require_book().await? {
                 BookStart::InThisHead => Legacy::default(),
@@ -207,17 +208,13 @@ impl Setup {
         self.require_no_revived_key(&legacy).await?;
         let is_first = may_be_first && self.is_first_in_head().await;
         self.note_as_successor(&legacy)?;
+        legacy.awaits_binding = has_old_ids;
         let outlook = self.make_journal(legacy, is_first)?;
         if is_first {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
-        if outlook.needs_dates
-            && let Adoption::Failed(why) = self.adopt_old_ids(None, BOOK_PATIENCE).await?
-        {
-            warn!(
-                "the book has NOT adopted the old ids ({why}): no command may pay an id from these \
-                 accounts until the wallet's role is `paying`"
-            );
+        if has_old_ids {
+            self.bind_or_discard().await?;
         }
         Ok(outlook)
     }
@@ -346,6 +343,7 @@ impl Setup {
     pub(crate) fn make_journal(&self, legacy: Legacy, is_first: bool) -> Result<Outlook> {
         let outlook = Outlook { needs_dates: legacy.settled_ms > 0, is_stale: legacy.is_stale() };
         Journal::create(&self.journal, self.head, |folder, cache| {
+            adoption::mark_as_unbound(folder, legacy.awaits_binding)?;
             self.note_past(folder, &legacy)?;
             readers::begin(folder, is_first)?;
             let earlier = self.earlier_heads(&legacy, is_first)?;

@@ -110,22 +110,22 @@ impl Setup {
 
     /// As [`Self::init`] after `folders`, and safe to repeat. If they have more than the journal was
     /// made from, it is made again, unless a wallet has put orders of its own there.
-    /// `funded` are all the wallet's addresses that had a balance, and `pockets` only this owner's.
+    /// `pockets` are this owner's that had a balance.
     /// `unaccounted` are those for which no journal tells of a move into the old head.
     pub async fn follow(
         &self,
-        (old_head, records, pockets, funded): (HeadId, &Records, &Pockets, &[Address]),
+        (old_head, records, pockets): (HeadId, &Records, &Pockets),
         (folders, due): (&[PathBuf], Vec<Due>),
         (credited, unused): (&[String], &[HeadId]),
         unaccounted: &[Address],
     ) -> Result<Outlook> {
+        self.discard_unbound_journal()?;
         let mut legacy = self.legacy_in(folders, Some((old_head, records))).await?;
         (legacy.due, legacy.credited) = (due, credited.into());
         self.require_no_other_successor(&legacy, unused)?;
         self.require_arrivals(&legacy, (old_head, records), unaccounted).await?;
         let under_way = self.loads_to_move(Vec::new())?.concat();
         self.require_all_credited((&legacy, pockets), &under_way)?;
-        legacy.note_balances(self.listed(), funded);
         let exists = Journal::is_in(&self.journal)?;
         if exists {
             let (name, new) = (self.journal.display(), self.origin(&legacy));

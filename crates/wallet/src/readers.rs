@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use crate::core::{Handle, Wallet};
 use crate::incoming::Part;
 pub use backlog::Backlog;
-pub use copies::{are_partners, begin, why_unknown};
+pub use copies::{are_partners, begin, forget, why_unknown};
 
 const FOLDER: &str = "readers";
 const DONE: &str = ".done";

@@ -1,10 +1,10 @@
-//! A command pays any id that its account's book lacks. So no account gets its balances before it is
-//! bound to a book that has adopted the old head's ids.
+//! A command pays any id that its account's book lacks. So no balance moves before every account of
+//! the wallet is bound to a book that has adopted the old head's ids.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use headwater_format::{Account, Address, Rekey, SecretKey};
+use anyhow::{Context, Result, bail, ensure};
+use headwater_format::{Account, Address, PublicKey, Rekey, SecretKey};
 use headwater_wallet::{Adoption, Setup, adopter_in};
 use tokio::time::{Instant, sleep};
 
@@ -15,14 +15,33 @@ use crate::commands::rekey;
 const WALLET_PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(250);
 
+/// This run cannot bind another owner's account that lacks its key. It must fail before its marks are
+/// placed, as a wallet starts on the journal from then on.
+pub async fn require_others_keys(setup: &Setup, member: &Member, owner: PublicKey) -> Result<()> {
+    let keys = setup.keys();
+    for (name, account) in setup.addresses().into_iter().filter(|it| it.1.owner != owner) {
+        let record = record(member, account).await?;
+        ensure!(
+            record.book.is_some() || record.can_spend(&account, &keys[&account]),
+            "this run moved nothing, as `accounts.{name}` lacks its key in this head, so it cannot be \
+             bound to the book, and a command could later pay an old id from it again. Run its owner's \
+             move first, and then this command. If that gives it no key, {}",
+            setup.how_to_bind(account)
+        );
+    }
+    Ok(())
+}
+
+/// `funded` are the accounts whose balances this run is to bring.
 pub async fn bind_to_old_ids(
     setup: &Setup,
     (member, owner): (&Member, &SecretKey),
-    accounts: Vec<Address>,
+    funded: Vec<Address>,
 ) -> Result<()> {
     let book = match setup.adopt_old_ids(Some(owner), HEAD_TIMEOUT).await? {
-        _ if accounts.is_empty() => return Ok(()),
+        _ if funded.is_empty() => return Ok(()),
         Adoption::Done(book) => book,
+        Adoption::HeadHasSettled => bail!("this run moved nothing, as the new head has settled"),
         Adoption::LeftToWallet => wallets_book(setup, member).await?,
         // Another owner's run may have had the key that this one lacks.
         Adoption::Failed(why) => noted_book(setup, member).await?.with_context(|| {
@@ -32,7 +51,7 @@ pub async fn bind_to_old_ids(
             )
         })?,
     };
-    for account in accounts {
+    for account in setup.addresses().into_values() {
         bind((member, owner), account, book).await?;
     }
     Ok(())
@@ -75,6 +94,11 @@ async fn bind(
         );
         return Ok(());
     }
+    ensure!(
+        account.owner == owner.public(),
+        "this run moved nothing, as {account} is bound to no book, so a command could pay an old id from \
+         it again. Have its owner run `headwater rekey {account} --book {book}`, and then run this command"
+    );
     let change = Rekey { account, key, book: Some(book) };
     let transfer = change.into_body(verifier.head(), rekeys).sign([owner]);
     let deadline = Instant::now() + HEAD_TIMEOUT;

@@ -98,7 +98,6 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
     let balances = estate.balances(|it| it.owner == owner);
     let pockets = balances.iter().map(|it| (it.address, it.asset)).collect();
-    let funded = Vec::from_iter(estate.balances(|_| true).iter().map(|it| it.address));
     let mut unaccounted = accounts.clone();
     unaccounted.retain(|it| {
         let is_owed = estate.unfinished.iter().any(|debt| debt.accounts.contains(it));
@@ -106,7 +105,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     });
     let outlook = setup
         .follow(
-            (old_head, &estate.records, &pockets, &funded),
+            (old_head, &estate.records, &pockets),
             (&folders, estate.due_to(setup.addresses().into_values())),
             (&args.credited, &args.unused),
             &unaccounted,
@@ -175,6 +174,9 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         checked.extend((is_due || has_moved).then_some(account));
     }
     setup.open_feeds(&checked)?;
+    if !unmoved.is_empty() {
+        binding::require_others_keys(setup, &member, owner).await?;
+    }
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     // The marks say whether ids that were tried in another head may be used in this one.

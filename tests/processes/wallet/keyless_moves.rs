@@ -1,4 +1,5 @@
-//! No move funds an account from which a command could pay an old id again, whichever key is missing.
+//! Neither `wallet init --after` nor a move leaves an account from which a command could pay an old id
+//! again, whichever key is missing.
 
 use std::path::Path;
 use std::time::Duration;
@@ -11,13 +12,14 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::firm::Firm;
-use super::later_heads::{firm_with_heads, new_key};
+use super::later_heads::{config_with_no_member, firm_with_heads, kill_init_before_its_adoption, new_key};
 use super::moves::ended;
 use super::next_heads::NEXT;
 use super::unfinished_moves::*;
 use crate::support::*;
 
 const INIT: &str = "wallet init --after ../first/journal";
+const CHECK: &str = "wallet serve --check";
 /// Stands for the option that sets the key in the wallet's file.
 const NEW_KEY: &str = "NEW_KEY";
 
@@ -65,19 +67,17 @@ async fn the_old_ids_are_adopted_though_the_books_own_account_gets_no_key() {
 }
 
 #[tokio::test]
-async fn each_owners_move_binds_its_account_though_the_others_has_no_key() {
+async fn an_account_with_no_key_is_bound_by_its_owners_move_which_must_come_first() {
     let (firm, till, payee) = firm_that_has_paid(1).await;
     let config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
     let moving = |home: &Path| {
+        assert_fails(home, &firm.move_from(0, "first"), "Run its owner's move first");
+        run(home, &by_second_owner(&firm));
+        assert_not_paid_again(&firm, (till, &second_owners_key(&firm)), payee);
         run(home, &firm.move_from(0, "first"));
         assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
     };
     let wallet = firm.serve("next", &config, moving).await;
-    wallet.status_when(|it| it["role"] == "replaced").await;
-    wallet.process.stop().await.unwrap();
-    run(&wallet.home, &by_second_owner(&firm));
-    assert_not_paid_again(&firm, (till, &second_owners_key(&firm)), payee);
-    wallet.crash().await;
     wallet.status_when(|it| it["role"] == "paying").await;
 }
 
@@ -100,8 +100,8 @@ async fn an_account_is_not_funded_while_a_thiefs_book_holds_up_the_adoption() {
 
 #[tokio::test]
 async fn an_account_is_not_funded_on_the_word_of_a_wallet_that_has_only_started() {
-    let (firm, till, payee) = firm_that_has_paid(1).await;
-    let mut config = revoke_tills_key(&firm, till, &second_owners_key(&firm));
+    let (firm, till, payee) = firm_that_has_paid(0).await;
+    let mut config = revoke_tills_key(&firm, till, &firm.owner_key());
     let (early, command) = (firm.home_with("early", &config), firm.move_from(0, "first"));
     interrupt_after_mark(&firm, &early, &command).await;
     let take = |to: &Path| std::fs::rename(early.join("journal"), to.join("journal")).unwrap();
@@ -211,8 +211,10 @@ async fn a_former_address_holds_up_neither_a_new_wallet_nor_its_move() {
 async fn a_former_keys_thief_does_not_bar_a_new_wallet() {
     let (firm, former, stolen) = firm_with_a_former_address().await;
     steal(&firm, (former, &stolen), Vec::new()).await;
-    let role = role_after_init(&firm).await;
-    assert_eq!(role, "paying", "known issue: a former key's thief bars a new wallet");
+    let refusal = try_run(&firm.home_with("tried", &firm.config_in(1)), INIT).err();
+    assert!(refusal.iter().all(|it| it.contains("can still grow")), "{refusal:?}");
+    assert!(refusal.is_none(), "known issue: a former key's thief bars a new wallet");
+    assert_eq!(role_after_init(&firm).await, "paying");
 }
 
 #[tokio::test]
@@ -261,22 +263,74 @@ async fn an_account_that_has_its_key_at_init_pays_no_old_id_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an unbound account pays an old id again")]
-async fn an_account_that_gets_its_key_after_init_pays_no_old_id_again() {
+async fn init_makes_no_journal_until_an_account_has_its_key() {
     let paid = paid_again_by_till(|_, home, rekey| {
         rekey("--no-key");
-        run(home, INIT);
+        assert_fails(home, INIT, "lacks its key");
+        assert_fails(home, CHECK, "there is no journal");
         rekey(NEW_KEY);
+        run(home, INIT);
+        run(home, CHECK);
     });
-    assert_eq!(paid.await, 0, "known issue: an unbound account pays an old id again");
+    assert_eq!(paid.await, 0);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an unbound account pays an old id again")]
-async fn an_account_that_gets_its_key_after_another_owners_move_pays_no_old_id_again() {
+async fn an_account_that_its_owner_has_bound_needs_no_key_at_init() {
     let paid = paid_again_by_till(|firm, home, rekey| {
-        run(home, &firm.move_from(0, "first"));
+        rekey(&format!("--no-key --book {}", firm.account));
+        run(home, INIT);
         rekey(NEW_KEY);
     });
-    assert_eq!(paid.await, 0, "known issue: an unbound account pays an old id again");
+    assert_eq!(paid.await, 0);
+}
+
+#[tokio::test]
+async fn no_wallet_starts_on_a_move_while_another_owners_account_lacks_its_key() {
+    let paid = paid_again_by_till(|firm, home, rekey| {
+        assert_fails(home, &firm.move_from(0, "first"), "`accounts.till` lacks its key");
+        assert_fails(home, CHECK, "was refused");
+        rekey(NEW_KEY);
+        run(home, &firm.move_from(0, "first"));
+    });
+    assert_eq!(paid.await, 0);
+}
+
+#[tokio::test]
+async fn init_makes_no_journal_while_no_member_answers() {
+    let (firm, ..) = firm_that_has_paid(0).await;
+    let home = firm.home_with("next", &config_with_no_member(&firm).await);
+    assert_fails(&home, INIT, "wait until a member answers");
+    assert_fails(&home, CHECK, "there is no journal");
+}
+
+#[tokio::test]
+async fn an_init_that_is_killed_before_it_has_bound_the_accounts_must_be_run_again() {
+    let (firm, _, payee) = firm_that_has_paid(0).await;
+    let home = kill_init_before_its_adoption(&firm).await;
+    assert!(try_run(&home, CHECK).is_err(), "a wallet can start");
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&firm.config_in(1)).unwrap()).unwrap();
+    run(&home, INIT);
+    run(&home, CHECK);
+    assert_not_paid_again(&firm, (firm.account, "desk.key"), payee);
+}
+
+#[tokio::test]
+async fn an_account_that_replaces_another_in_the_same_head_pays_no_old_id_again() {
+    let firm = firm_with_heads(1).await;
+    firm.pay("invoice", 100).await;
+    firm.process.stop().await.unwrap();
+    let key = new_key(&firm, "new.key").public();
+    let (heir, mut config) = (Address::owner_only(key), firm.config.clone());
+    config["accounts"] = json!({ "heir": { "key": "../new.key" } });
+    let home = firm.home_with("next", &config);
+    assert_fails(&home, INIT, "can still grow");
+    let close = format!("rekey {} --book {heir} --key {}", firm.account, firm.owner_key());
+    firm.run_in(0, &close).unwrap();
+    run(&home, INIT);
+    firm.net.pay(member(1), Output::new(100, heir)).await.unwrap();
+    let key = firm.folder.path().join("new.key");
+    let again = format!("pay {} 100 --id invoice --key {} --own-member", firm.payee, key.display());
+    _ = firm.run_in(0, &again);
+    assert_eq!(firm.net.client(member(1)).unwrap().balance(&heir).await.unwrap().amount, 100);
 }

@@ -253,13 +253,12 @@ async fn accounts_with_a_new_owner_take_over_the_old_book_once_it_is_closed() {
     let new: Address = desk.account("new", 100).await;
     let mut config = firm.config.clone();
     config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
-    let wallet = firm
-        .serve("second", &config, |home| _ = run(home, "wallet init --after ../first/journal"))
-        .await;
-    wallet.status_when(|it| it["role"] == "replaced").await;
-    assert!(text(&wallet.submit("water", 5).await["error"]["message"]).contains("rekey --book"));
-
-    firm.as_owner(&format!("{old} --no-key --book {new}")).unwrap();
+    let init = |home: &std::path::Path| {
+        assert_fails(home, "wallet init --after ../first/journal", "rekey --book");
+        firm.as_owner(&format!("{old} --no-key --book {new}")).unwrap();
+        run(home, "wallet init --after ../first/journal");
+    };
+    let wallet = firm.serve("second", &config, init).await;
     assert_eq!(wallet.pay("water", 5).await["from"], json!(new));
     assert_eq!(wallet.pay("invoice", 5).await, paid);
     // No withdrawal goes to the replaced owner, and one that did is still the same order.

@@ -141,14 +141,33 @@ async fn an_old_former_address_has_no_feed_if_it_is_listed_again_late() {
     assert_eq!(listed(&wallet, &mut start_of_head(&wallet).await).await, [] as [Value; 0]);
 }
 
-/// Serves a journal for the next head whose book has adopted nothing, less the parts that are `lost`.
-async fn serve_unadopted(firm: &Firm, lost: &[&str]) -> Service {
+/// The file of a wallet in the next head whose member never answers.
+pub async fn config_with_no_member(firm: &Firm) -> Value {
     let mut config = firm.config_in(1);
     config["members"][0]["url"] = json!(dead_url().await);
-    let home = firm.home_with("unheard", &config);
-    tokio::task::spawn_blocking(move || run(&home, "wallet init --after ../first/journal"))
-        .await
-        .unwrap();
+    config
+}
+
+/// Returns the wallet's folder.
+pub async fn kill_init_before_its_adoption(firm: &Firm) -> std::path::PathBuf {
+    let home = firm.home_with("unheard", &config_with_no_member(firm).await);
+    let mut init = std::process::Command::new(BINARY);
+    init.args(["wallet", "init", "--after", "../first/journal"]).current_dir(&home);
+    let mut init = init.spawn().unwrap();
+    let is_written = || async {
+        anyhow::ensure!(home.join("journal/orders").exists());
+        Ok(())
+    };
+    headwater_devnet::wait_for(None, is_written).await.unwrap();
+    init.kill().unwrap();
+    init.wait().unwrap();
+    home
+}
+
+/// Serves a journal for the next head whose book has adopted nothing, as releases up to 0.9.0 could
+/// make one, less the parts that are `lost`.
+async fn serve_unadopted(firm: &Firm, lost: &[&str]) -> Service {
+    std::fs::remove_file(kill_init_before_its_adoption(firm).await.join("journal/unbound")).unwrap();
     let damage = |home: &Path| {
         std::fs::rename(home.join("../unheard/journal"), home.join("journal")).unwrap();
         for part in lost {

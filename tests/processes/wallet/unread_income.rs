@@ -369,7 +369,7 @@ async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
 }
 
 #[tokio::test]
-async fn a_sub_account_that_is_opened_after_a_move_has_no_gap() {
+async fn a_reader_of_single_sub_accounts_has_a_gap_in_each_that_it_has_not_finished() {
     let (firm, config, _) = firm_of_two_heads().await;
     firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
     settle(&firm).await;
@@ -381,9 +381,7 @@ async fn a_sub_account_that_is_opened_after_a_move_has_no_gap() {
     let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
     assert!(first_page(&next, "?sub=7").await["payments"].is_array());
     next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
-    let page = first_page(&next, "?sub=8").await;
-    assert_ne!(page["error"]["code"], "pruned", "a new sub-account's feed begins with a gap");
-    assert!(page["payments"].is_array(), "{page}");
+    assert_one_gap(&next, "sub=8", "0").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -403,12 +401,10 @@ async fn a_sub_account_that_had_money_has_a_gap_though_no_given_journal_had_open
     let blind = firm.serve("blind", &config, |home| _ = run(home, INIT)).await;
     let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
     let standby = firm.serve("standby", &config, |home| _ = run(home, INIT)).await;
-    for (wallet, with_gaps) in [(&blind, &[7, 8, 9][..]), (&next, &[7, 8]), (&standby, &[7, 8])] {
-        wallet.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8, 9] })).await;
-        for number in [7, 8, 9] {
-            let page = first_page(wallet, &format!("?sub={number}")).await;
-            assert_eq!(page["error"]["code"] == "pruned", with_gaps.contains(&number), "{page}");
-            assert_eq!(page["payments"].is_array(), !with_gaps.contains(&number), "{page}");
+    for wallet in [&blind, &next, &standby] {
+        wallet.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
+        for number in [7, 8] {
+            assert_one_gap(wallet, &format!("sub={number}"), "0").await;
         }
     }
 }
@@ -451,7 +447,7 @@ async fn another_feeds_cursor_is_not_let_past_a_gap() {
 }
 
 #[tokio::test]
-async fn a_former_address_puts_no_gap_into_a_new_sub_accounts_feed() {
+async fn a_reader_that_has_finished_all_sub_accounts_has_no_gap_in_a_new_one() {
     let (mut firm, mut config, _) = firm_of_two_heads().await;
     let former = Address::owner_only(SecretKey::generate().public());
     config["accounts"]["desk"]["former"] = json!([former]);
@@ -459,7 +455,9 @@ async fn a_former_address_puts_no_gap_into_a_new_sub_accounts_feed() {
     firm.restart_with(&firm.config).await;
     firm.pay("after-the-start", 1).await;
     settle(&firm).await;
-    firm.stop_at_the_end().await;
+    firm.pay_old("late", 1).await;
+    read_to_the_end(&firm, "&sub=all").await;
+    firm.process.stop().await.unwrap();
     let next = firm.serve("next", &config, |home| _ = run(home, &firm.move_from(0, "first"))).await;
     next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [8] })).await;
     let page = first_page(&next, "?sub=8").await;
@@ -486,9 +484,6 @@ async fn a_sub_account_that_a_command_has_spent_from_has_a_gap() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an emptied sub-account's feed has no gap")]
 async fn a_sub_account_that_a_command_has_emptied_has_a_gap() {
-    let page = first_page_of_unopened_sub_account(250).await;
-    assert!(page["payments"].is_array() || page["error"]["code"] == "pruned", "{page}");
-    assert!(!page["payments"].is_array(), "known issue: an emptied sub-account's feed has no gap");
+    assert_eq!(first_page_of_unopened_sub_account(250).await["error"]["code"], "pruned");
 }

@@ -52,18 +52,6 @@ impl<R: Rows> Cache<R> {
         Ok((gaps.is_empty() && readers.len() < MAX_FACTS).then_some(readers))
     }
 
-    /// The sub-accounts that its orders were from.
-    pub fn paying_sub_accounts(&self) -> io::Result<BTreeSet<Address>> {
-        let mut all = BTreeSet::new();
-        for_each_record(&self.rows, &[], |page: Vec<(IdHash, Record)>| {
-            let records = page.iter().flat_map(|it| it.1.rivals.iter().chain([&it.1]));
-            let senders = records.filter_map(|it| Some(it.order.as_ref()?.from));
-            all.extend(senders.filter(Address::is_sub_account));
-            Ok(())
-        })?;
-        Ok(all)
-    }
-
     /// `settled` is the snapshot on which its head has settled.
     pub fn coverage(&self, settled: Option<u64>) -> io::Result<Coverage> {
         let (its, sources) = (self.memory()?.unwrap_or_default(), self.sources()?);

@@ -20,9 +20,17 @@ impl<R: Rows> Engine<R> {
 
     /// Whether the book takes in all that this wallet lists of other heads, whoever has linked that.
     pub fn has_adopted_other_heads(&self) -> bool {
-        let mut others =
-            self.listed().filter(|it| it.scope().is_some_and(|of| of.head != self.head()));
-        self.knows_all() && others.all(|it| self.is_adopted(it) || self.adoption_of(it).is_none())
+        self.has_adopted(|of| of.head != self.head())
+    }
+
+    /// Whether it takes in all that this wallet lists.
+    pub fn has_adopted_all(&self) -> bool {
+        self.has_adopted(|_| true)
+    }
+
+    fn has_adopted(&self, is_meant: impl Fn(Scope) -> bool) -> bool {
+        let mut meant = self.listed().filter(|it| it.scope().is_some_and(&is_meant));
+        self.knows_all() && meant.all(|it| self.is_adopted(it) || self.adoption_of(it).is_none())
     }
 
     /// Takes one step at a time. True once nothing is left that this wallet could do.

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use headwater_format::Address;
 
-use super::{Customers, Legacy, OldJournal};
+use super::{Legacy, OldJournal};
 use crate::moving::lacks_ids_of;
 use crate::readers::{Backlog, Facts};
 use crate::{EarlierHeads, Setup};
@@ -36,7 +36,7 @@ impl Setup {
         let unvouched = Vec::from_iter(unvouched.map(|it| it.1.address));
         let readers = Facts::of(legacy.journals.iter().map(|it| it.folder.as_path()))?;
         let mut new = EarlierHeads {
-            backlog: Backlog::new(unvouched.clone(), readers, legacy.old_customers()?),
+            backlog: Backlog::new(unvouched.clone(), readers),
             settled_ms: legacy.settled_ms,
             formers: Vec::new(),
             accounts: self.addresses().into_values().filter(|_| follows).collect(),
@@ -49,7 +49,7 @@ impl Setup {
             new.settled_ms = new.settled_ms.max(legacy.settled_ms);
         }
         if legacy.lone_archives().next().is_some() {
-            new.backlog = Backlog::new(unvouched, Facts::default(), Customers::new());
+            new.backlog = Backlog::new(unvouched, Facts::default());
         }
         // Once a wallet has run in this head, an account of the last may have been given up here.
         let was_former = |address: &&Address| {

@@ -2,14 +2,13 @@
 //! each for behind, unless the old journals have shown that it is not.
 //! See `journal/bugs/a-move-did-not-know-a-reader.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::Address;
 
 use super::{DONE, Facts, Reader, WEBHOOK};
 use crate::incoming::{Account, Part};
-use crate::init::Customers;
 
 /// Who may lack income of the head before.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -18,15 +17,15 @@ pub struct Backlog {
     accounts: Vec<Address>,
     /// The facts of the readers and receivers that have had all.
     finished: BTreeSet<String>,
-    /// The sub-accounts that may have had income.
-    customers: Customers,
+    /// Release 0.9.0 stored the sub-accounts that it knew to have had income. Nothing shows them all.
+    _sub_accounts: BTreeMap<Address, BTreeSet<u32>>,
 }
 
 impl Backlog {
     /// Every webhook among the `old` facts must have posted all.
-    pub fn new(accounts: Vec<Address>, Facts(mut old): Facts, customers: Customers) -> Self {
+    pub fn new(accounts: Vec<Address>, Facts(mut old): Facts) -> Self {
         old.retain(|it| it.ends_with(DONE) || it.starts_with(WEBHOOK));
-        Self { accounts, finished: old, customers }
+        Self { accounts, finished: old, ..Self::default() }
     }
 
     pub fn add(&mut self, account: Address) {
@@ -50,13 +49,7 @@ impl Backlog {
                 self.finished.contains(&(Reader { account, part, asset, ..*reader }.name() + DONE))
             })
         };
-        let had_none = |account| match (reader.part, self.customers.get(&account)) {
-            (Part::SubAccount(number), Some(old)) => !old.contains(&number),
-            _ => false,
-        };
-        self.has(account)
-            && !addresses(account).any(has_finished)
-            && !addresses(account).all(had_none)
+        self.has(account) && !addresses(account).any(has_finished)
     }
 
     pub fn has_receiver(&self, account: &Account, receiver: &str) -> bool {

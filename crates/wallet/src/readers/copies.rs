@@ -30,6 +30,15 @@ pub fn begin(journal: &Path, is_first: bool) -> Result<()> {
     if is_first { write(&folder, FIRST) } else { Ok(()) }
 }
 
+/// For a journal that is made again, and may no longer be the first.
+pub fn forget(journal: &Path) -> Result<()> {
+    let folder = journal.join(FOLDER);
+    if crate::journal::exists(&folder)? {
+        fs::remove_dir_all(folder)?;
+    }
+    Ok(())
+}
+
 /// Returns the journal's id. A restored backup lacks the readers that came since, so it gets a new
 /// one, or is marked if it has kept its folder.
 pub(super) fn take_up(folder: &Path, has_partner: bool) -> Result<String> {
