@@ -20,7 +20,7 @@ Otherwise the move stops before its deposit, where it used to warn.
 | The move looks in the book's links for a note that names the old head | Our first version. A model tester wrote such a note with a stolen key, and the move bound the firm's other account to that book. It also refused a second owner once the first links were gone. |
 | The engine adopts while it is barred | One bar hides the others, and the book's own key can still be missing. |
 
-**What it cannot do.** Nobody can bind an account without its key or its owner's. No move has funded such an account, and it is as it was before any move. `wallet init` has no owner's key, so it warns of one. That leaves [an open bug](an-unbound-account-pays-an-old-id-again.md).
+**What it cannot do.** Nobody can bind an account without its key or its owner's. No move has funded such an account, and it is as it was before any move. `wallet init` has no owner's key, so it warned of one. That left [a loss](an-unbound-account-pays-an-old-id-again.md), and since 0.10.0 no account is left out.
 
 **Cost.** A move stops if its wallet would be barred, as by a thief's book at another owner's account. That owner then moves first, or the account leaves the file.
 The thief of a former address can do the same, as it could always bar the wallet. That address must then leave the file, and the next run makes the journal again, which would otherwise go on listing the thief's book. This too is [open](a-former-keys-thief-blocks-a-move.md).

@@ -153,8 +153,13 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             continue;
         }
         let account = &service.accounts[name];
-        let has_begun = feed.sources.iter().any(|it| delivered.get((it.0, Part::Own)).is_some());
-        if !has_begun && service.backlog.has_receiver(account, &webhook.receiver()) {
+        // Each kind of item begins by itself, as the webhook can be widened at any time.
+        let lacks_old_items = |(part, asset)| {
+            let place = |address| delivered.least((address, part), Lens { asset, offers: false });
+            feed.sources.iter().all(|it| place(it.0).unwrap_or_default() == Cursor::default())
+                && service.backlog.has_receiver(account, &webhook.receiver(), (part, asset))
+        };
+        if parts.iter().any(|&part| lacks_old_items((part, lens.asset))) {
             warn!(
                 account = name,
                 "the webhook's receiver may lack what came in in the head before"

@@ -114,8 +114,14 @@ async fn a_second_owners_feed_waits_until_its_move_has_looked_for_a_thief() {
 
     let (mut next, command) = (firm.config_in(1), firm.move_from(0, "first"));
     next["accounts"] = config["accounts"].take();
-    let wallet = firm.serve("next", &next, |home| _ = run(home, &command)).await;
-    let command = command.replace(&firm.owner_key(), &owner);
+    let (by_first, command) = (&command, command.replace(&firm.owner_key(), &owner));
+    let moving = |home: &Path| {
+        // The second owner's run is refused, but gives its account the key that the first one's needs.
+        assert_fails(home, by_first, "lacks its key");
+        assert_fails(home, &command, "feed_from");
+        run(home, by_first);
+    };
+    let wallet = firm.serve("next", &next, moving).await;
     let refusal = try_run(&wallet.home, &command).unwrap_err();
     let feed = &format!("/v1/incoming?account=till&from={}", start_of_head(&wallet).await);
     let is_held = |it: &Value| it["error"]["message"].to_string().contains("replaced key");

@@ -348,6 +348,27 @@ async fn only_a_receiver_that_may_lack_the_last_heads_income_is_told_of_a_gap() 
     assert_eq!(unknown.until(&moved).await[0]["type"], "history.gone");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_webhook_that_is_widened_after_a_move_is_told_of_a_gap_unless_it_was_as_wide_before() {
+    for (option, was_wide) in [("sub_accounts", false), ("all_assets", false), ("sub_accounts", true)] {
+        let (mut firm, mut config, _) = firm_of_two_heads().await;
+        let shop = Shop::of(&mut firm).await;
+        firm.config["webhook"][option] = json!(was_wide);
+        firm.restart_with(&firm.config).await;
+        settle(&firm).await;
+        stop_once_posted(&firm, &firm).await;
+        config["webhook"] = firm.config["webhook"].clone();
+        let next = firm.serve("next", &config, |it| _ = run(it, &firm.move_from(0, "first"))).await;
+        shop.until(&format!("moved from head {:.16}", firm.head(0).to_string())).await;
+        config["webhook"][option] = json!(true);
+        next.restart_with(&config).await;
+        let later = Output { reference: "later".into(), ..Output::new(1, firm.account) };
+        firm.net.pay(NEXT, later).await.unwrap();
+        let posts = shop.until("later").await;
+        assert_eq!(posts.iter().any(|it| it["type"] == "history.gone"), !was_wide, "{option}");
+    }
+}
+
 #[tokio::test]
 async fn a_journal_does_not_speak_for_the_readers_of_a_later_heads_archive() {
     let firm = firm_with_heads(3).await;

@@ -9,7 +9,7 @@ use headwater_store::{Cursor, Lens};
 
 use super::{Legacy, OldJournal};
 use crate::incoming::Part;
-use crate::readers::{self, Facts};
+use crate::readers::{self, Backlog, Facts};
 use crate::sub_accounts::SubAccounts;
 use crate::webhook::Delivered;
 use crate::{EarlierHeads, Setup, keys};
@@ -141,6 +141,28 @@ impl Setup {
         let assets = on_ledger.iter().flat_map(|it| it.manifest.units()).map(|it| it.asset);
         let at_each = |asset| addresses.iter().map(move |address| (*address, asset));
         Ok(assets.flat_map(at_each).collect())
+    }
+}
+
+impl Legacy {
+    /// Notes what each receiver has had up to the settlement.
+    pub(super) fn note_posts(&self, backlog: &mut Backlog, accounts: &[Address]) -> Result<()> {
+        let Some(settled) = self.settled else { return Ok(()) };
+        let posted = self.journals.iter().map(Posted::by).collect::<Result<Vec<_>>>()?;
+        let kinds = PARTS.map(|part| [(part, Some(Asset::COIN)), (part, None)]);
+        for (copy, &account) in posted.iter().flat_map(|it| accounts.iter().map(move |at| (it, at))) {
+            for &(part, asset) in kinds.as_flattened() {
+                let same = posted.iter().filter(|it| it.stands_for(copy));
+                let lens = Lens { asset, offers: false };
+                let mut places = same.filter_map(|it| it.places.least((account, part), lens));
+                if places.any(|it| it.snapshot > settled) {
+                    for receiver in copy.facts.receivers() {
+                        backlog.note_posted(receiver, account, (part, asset));
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 }
 

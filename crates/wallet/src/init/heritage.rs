@@ -44,6 +44,7 @@ impl Setup {
             due: legacy.due.clone(),
             ..EarlierHeads::default()
         };
+        legacy.note_posts(&mut new.backlog, &self.listed())?;
         for journal in legacy.journals.iter().filter(|_| legacy.settled.is_none()) {
             new = EarlierHeads::read(&journal.folder)?;
             new.settled_ms = new.settled_ms.max(legacy.settled_ms);

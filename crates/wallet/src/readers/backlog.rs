@@ -5,10 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::Address;
+use headwater_format::{Address, Asset};
 
-use super::{DONE, Facts, Reader, WEBHOOK};
+use super::{DONE, Facts, Reader, WEBHOOK, feed_name};
 use crate::incoming::{Account, Part};
+
+/// What a webhook can ask for by itself: a part of an account, in the coin or in all assets.
+type Kind = (Part, Option<Asset>);
 
 /// Who may lack income of the head before.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -52,13 +55,29 @@ impl Backlog {
         self.has(account) && !addresses(account).any(has_finished)
     }
 
-    pub fn has_receiver(&self, account: &Account, receiver: &str) -> bool {
-        self.has(account) && !self.finished.contains(&format!("{WEBHOOK}{receiver}"))
+    /// That receiver has had all of this part of the account in the head before, in one asset or all.
+    pub fn note_posted(&mut self, receiver: &str, account: Address, (part, asset): Kind) {
+        self.finished.insert(posts_name(receiver, account, (part, asset)));
+    }
+
+    pub fn has_receiver(&self, account: &Account, receiver: &str, kind: Kind) -> bool {
+        let has_finished = match kind {
+            // No journal is made while a known receiver lacks these.
+            (Part::Own, Some(Asset::COIN)) => {
+                self.finished.contains(&format!("{WEBHOOK}{receiver}"))
+            }
+            _ => addresses(account).any(|it| self.finished.contains(&posts_name(receiver, it, kind))),
+        };
+        self.has(account) && !has_finished
     }
 
     fn has(&self, account: &Account) -> bool {
         addresses(account).any(|it| self.accounts.contains(&it))
     }
+}
+
+fn posts_name(receiver: &str, account: Address, (part, asset): Kind) -> String {
+    format!("{WEBHOOK}{receiver},{}", feed_name(account, part, asset))
 }
 
 fn addresses(account: &Account) -> impl Iterator<Item = Address> {
