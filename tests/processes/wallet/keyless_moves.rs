@@ -12,7 +12,9 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::firm::Firm;
-use super::later_heads::{config_with_no_member, firm_with_heads, kill_init_before_its_adoption, new_key};
+use super::later_heads::{
+    config_with_no_member, firm_with_heads, kill_init_before_its_adoption, new_key,
+};
 use super::moves::ended;
 use super::next_heads::NEXT;
 use super::unfinished_moves::*;

@@ -167,7 +167,8 @@ pub async fn kill_init_before_its_adoption(firm: &Firm) -> std::path::PathBuf {
 /// Serves a journal for the next head whose book has adopted nothing, as releases up to 0.9.0 could
 /// make one, less the parts that are `lost`.
 async fn serve_unadopted(firm: &Firm, lost: &[&str]) -> Service {
-    std::fs::remove_file(kill_init_before_its_adoption(firm).await.join("journal/unbound")).unwrap();
+    std::fs::remove_file(kill_init_before_its_adoption(firm).await.join("journal/unbound"))
+        .unwrap();
     let damage = |home: &Path| {
         std::fs::rename(home.join("../unheard/journal"), home.join("journal")).unwrap();
         for part in lost {

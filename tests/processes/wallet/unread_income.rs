@@ -350,7 +350,9 @@ async fn only_a_receiver_that_may_lack_the_last_heads_income_is_told_of_a_gap() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_webhook_that_is_widened_after_a_move_is_told_of_a_gap_unless_it_was_as_wide_before() {
-    for (option, was_wide) in [("sub_accounts", false), ("all_assets", false), ("sub_accounts", true)] {
+    for (option, was_wide) in
+        [("sub_accounts", false), ("all_assets", false), ("sub_accounts", true)]
+    {
         let (mut firm, mut config, _) = firm_of_two_heads().await;
         let shop = Shop::of(&mut firm).await;
         firm.config["webhook"][option] = json!(was_wide);

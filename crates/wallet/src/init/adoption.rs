@@ -57,7 +57,9 @@ impl Setup {
             Adoption::Done(_) | Adoption::HeadHasSettled => {
                 return mark_as_unbound(&self.journal, false);
             }
-            Adoption::LeftToWallet => "name a new `journal`, as a wallet has run in this one".into(),
+            Adoption::LeftToWallet => {
+                "name a new `journal`, as a wallet has run in this one".into()
+            }
             Adoption::Failed(why) => why,
         };
         self.discard_unbound_journal()?;
@@ -92,7 +94,9 @@ impl Setup {
         );
         match self.signers.len() {
             1 => give,
-            _ => format!("{give}. To leave it with none, use `--no-key --book` with another account"),
+            _ => {
+                format!("{give}. To leave it with none, use `--no-key --book` with another account")
+            }
         }
     }
 

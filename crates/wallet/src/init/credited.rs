@@ -150,7 +150,8 @@ impl Legacy {
         let Some(settled) = self.settled else { return Ok(()) };
         let posted = self.journals.iter().map(Posted::by).collect::<Result<Vec<_>>>()?;
         let kinds = PARTS.map(|part| [(part, Some(Asset::COIN)), (part, None)]);
-        for (copy, &account) in posted.iter().flat_map(|it| accounts.iter().map(move |at| (it, at))) {
+        for (copy, &account) in posted.iter().flat_map(|it| accounts.iter().map(move |at| (it, at)))
+        {
             for &(part, asset) in kinds.as_flattened() {
                 let same = posted.iter().filter(|it| it.stands_for(copy));
                 let lens = Lens { asset, offers: false };

@@ -66,7 +66,9 @@ impl Backlog {
             (Part::Own, Some(Asset::COIN)) => {
                 self.finished.contains(&format!("{WEBHOOK}{receiver}"))
             }
-            _ => addresses(account).any(|it| self.finished.contains(&posts_name(receiver, it, kind))),
+            _ => {
+                addresses(account).any(|it| self.finished.contains(&posts_name(receiver, it, kind)))
+            }
         };
         self.has(account) && !has_finished
     }
