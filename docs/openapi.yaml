@@ -876,7 +876,16 @@ components:
         book: { $ref: "#/components/schemas/Address" }
         from: { $ref: "#/components/schemas/Address" }
         note: { $ref: "#/components/schemas/Hex" }
-        takes: { $ref: "#/components/schemas/OpenOffer", description: "The offer that it spends, without `code` and `decimals`." }
+        takes:
+          description: The offer that it spends.
+          type: object
+          required: [entry, maker, amount, offer]
+          properties:
+            entry: { $ref: "#/components/schemas/Bytes32" }
+            maker: { $ref: "#/components/schemas/Address" }
+            amount: { $ref: "#/components/schemas/Amount" }
+            asset: { $ref: "#/components/schemas/Count", description: Left out for the coin. }
+            offer: { $ref: "#/components/schemas/Offer" }
     Output:
       type: object
       required: [amount, address]
@@ -1217,18 +1226,17 @@ components:
       required: [certificate, ancestors]
       properties:
         certificate: { $ref: "#/components/schemas/SignedHeader" }
-        ancestors: { $ref: "#/components/schemas/Ancestors" }
+        ancestors: { type: array, items: { $ref: "#/components/schemas/Ancestor" } }
+    Ancestor:
+      type: object
+      required: [previous, landmarks, rest]
+      properties:
+        previous: { $ref: "#/components/schemas/Bytes32" }
+        landmarks: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        rest: { $ref: "#/components/schemas/Bytes32" }
     Ancestors:
       type: array
-      items:
-        oneOf:
-          - type: object
-            required: [previous, landmarks, rest]
-            properties:
-              previous: { $ref: "#/components/schemas/Bytes32" }
-              landmarks: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
-              rest: { $ref: "#/components/schemas/Bytes32" }
-          - $ref: "#/components/schemas/Header"
+      items: { oneOf: [{ $ref: "#/components/schemas/Ancestor" }, { $ref: "#/components/schemas/Header" }] }
     SignedHeader:
       type: object
       required: [header, signatures]

@@ -7,7 +7,7 @@ import { readFileSync } from "node:fs";
 import { Client, SecretKey, Wallet, WalletService } from "headwater-client";
 
 const { member, payee, url, tokenFile, payments, callers, batch } = JSON.parse(process.env.TRIAL);
-const client = new Client(member.url, readFileSync(member.token_file, "utf8"));
+const client = new Client(member.url, readFileSync(member.token_file, "utf8"), { ownMember: true });
 const service = new WalletService(url, readFileSync(tokenFile, "utf8"));
 const order = () => ({ id: randomUUID(), to: payee, amount: 1n });
 

@@ -51,7 +51,7 @@ def median_ms(call: Callable[[], object], count: int = PAYMENTS) -> str:
 
 
 def time_python(member: Any, payee: Address, service: WalletService) -> str:
-    client = Client(member["url"], Path(member["token_file"]).read_text())
+    client = Client(member["url"], Path(member["token_file"]).read_text(), own_member=True)
 
     def pay(wallet: Wallet, amount: int = 1, address: Address = payee) -> None:
         transfer = wallet.prepare(Output(amount=amount, address=address))

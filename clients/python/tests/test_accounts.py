@@ -56,7 +56,8 @@ class Desk:
 def desk(members: list[dict[str, str]]) -> Iterator[Desk]:
     owner, key = SecretKey.from_file(members[0]["key_file"]), SecretKey.generate()
     manifest = Manifest.model_validate_json(Path(members[0]["manifest_file"]).read_text())
-    with Client(members[1]["url"], Path(members[1]["token_file"]).read_text()) as client:
+    token = Path(members[1]["token_file"]).read_text()
+    with Client(members[1]["url"], token, manifest=manifest) as client:
         address = Address.of(owner.public, key.public, manifest.head_id)
         yield Desk(client, manifest, owner, key, address)
 
@@ -113,7 +114,7 @@ def test_a_book_is_read_and_checked_up_to_its_record(desk: Desk) -> None:
         check_links(head, desk.address, bodies[1:])
     with pytest.raises(ApiError, match="not_found"):
         list(desk.client.links(desk.address, "01" * 32))
-    rival = link.body(head, paying.id, valid_until=2**40).sign(desk.key)
+    rival = link.body(head, paying.id, valid_until=2**20).sign(desk.key)
     assert desk.client.submit(rival).spent_by == bodies[1].id
 
 
@@ -123,6 +124,7 @@ def test_sub_accounts_show_only_when_asked_for(desk: Desk) -> None:
     desk.fund(20, customer)
     assert (client.balance(desk.address).amount, client.balance(customer).amount) == (1, 20)
     assert client.balance(desk.address, sub_accounts=True).amount == 21
+    Wallet(client, desk.key, own_member=True)
     assert [it.amount for it in client.payments(desk.address, None).payments] == [1]
     page = next(client.follow(desk.address, None, sub_accounts=True))
     assert [(it.address.number, it.amount) for it in page.payments] == [(0, 1), (2**32 - 1, 20)]

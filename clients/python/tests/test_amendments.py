@@ -4,7 +4,8 @@ import json
 from pathlib import Path
 
 import pytest
-from headwater import Certificate, Invalid, Manifest, Receipt
+from headwater import Certificate, Client, Invalid, Manifest, Receipt
+from test_retries import scripted_node
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/amendments.json").read_text())
 MANIFEST = Manifest.model_validate_json(json.dumps(VECTORS["manifest"]))
@@ -37,3 +38,13 @@ def test_receipts_have_the_vectors_verdicts(case):
         with pytest.raises(Invalid) as raised:
             receipt.verify(MANIFEST, receipt.id)
         assert raised.value.rule == case["error"]
+
+
+def test_a_member_cannot_show_a_manifest_that_lacks_a_known_key():
+    receipt = VECTORS["receipts"][-1]["receipt"]
+    saved = {"outcome": "saved", "final": True, "snapshot": 7, "message": ""}
+    for known, outcome in [(MANIFEST.earlier[0], "unknown"), (MANIFEST, "saved")]:
+        with scripted_node() as (url, replies, _), Client(url, "token", manifest=known) as client:
+            replies += [(200, saved), (200, receipt), (200, VECTORS["manifest"])]
+            answer = client.lookup(receipt["id"])
+        assert (answer.outcome, "amend fetch" in answer.message) == (outcome, outcome == "unknown")

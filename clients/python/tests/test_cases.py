@@ -30,7 +30,7 @@ CALLS = {
     "pay": lambda it, time_s: it.pay(ORDER, time_s),
     "cancel": lambda it, time_s: it.cancel(ORDER, time_s),
     "report": lambda it, _: it.report(ORDER),
-    "pay_all": lambda it, time_s: it.pay_all([ORDER], time_s),
+    "pay_all": lambda it, time_s: it.pay_all([ORDER], time_s, whole=True),
     "sub_account": lambda it, _: it.sub_account(7, account="desk"),
     "issue_token": lambda it, _: it.issue_token(7, "pay", account="desk"),
     "statement": lambda it, _: it.statement(),
@@ -122,7 +122,7 @@ def test_a_feed_is_not_followed_from_a_later_now_than_the_callers() -> None:
     address = Address.of(SecretKey.generate().public)
     with (
         server_that_says("away", []) as url,
-        Client(url, "token") as client,
+        Client(url, "token", own_member=True) as client,
         pytest.raises(Unreachable),
     ):
         next(client.follow(address, "now"))
@@ -138,9 +138,9 @@ def test_a_silent_partner_leaves_a_settled_heads_failure_in_doubt_whatever_came_
         server_that_says({"payments": payments}, []) as url,
         server_that_says("away", []) as silent,
         WalletService([url, silent], "token") as wallet,
-        pytest.raises(Unreachable),
     ):
-        wallet.pay_all([Order(id="first", amount=1), ORDER], 0)
+        _, mine = wallet.pay_all([Order(id="first", amount=1), ORDER], 0)
+    assert (mine.status, mine.final) == ("unknown", False)
 
 
 @pytest.mark.parametrize("asset", [0, 1])

@@ -42,7 +42,7 @@ def test_one_url_is_tried_on_a_new_connection():
     def balancer(connection):
         return answer("saved", snapshot=7) if connection else answer("unknown")
 
-    with node(balancer) as url, Client(url, "token") as client:
+    with node(balancer) as url, Client(url, "token", own_member=True) as client:
         assert client.deliver(TRANSFER) == Saved(TRANSFER.id, 7)
 
 
@@ -79,6 +79,6 @@ def test_a_cut_off_node_that_is_quick_does_not_hide_a_sound_one_that_is_slow():
     with (
         node(slowly) as sound,
         node(lambda _: answer("unknown")) as cut_off,
-        Client([sound, cut_off], "token") as client,
+        Client([sound, cut_off], "token", own_member=True) as client,
     ):
         assert client.deliver(TRANSFER, 30) == Saved(TRANSFER.id, 7)

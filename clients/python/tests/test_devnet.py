@@ -27,7 +27,9 @@ BLOCK_MS = 500
 
 @pytest.fixture
 def clients(members):
-    clients = [Client(one["url"], Path(one["token_file"]).read_text()) for one in members]
+    clients = [
+        Client(one["url"], Path(one["token_file"]).read_text(), own_member=True) for one in members
+    ]
     yield clients
     for client in clients:
         client.close()

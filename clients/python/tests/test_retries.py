@@ -53,7 +53,10 @@ def scripted_node():
 
 @pytest.fixture
 def scripted():
-    with scripted_node() as (url, replies, requests), Client(url, "token") as client:
+    with (
+        scripted_node() as (url, replies, requests),
+        Client(url, "token", own_member=True) as client,
+    ):
         yield client, replies, requests
 
 
@@ -111,9 +114,9 @@ def test_a_kept_transfer_is_prepared_once_and_its_folder_is_synced_each_time(tmp
 def test_a_token_never_goes_unencrypted_to_another_host() -> None:
     for host in ["node.example", "192.0.2.1", "127.0.0.1.example", "localhost@node.example"]:
         with pytest.raises(ValueError, match="unencrypted"):
-            Client(f"http://{host}:7400", "token")
+            Client(f"http://{host}:7400", "token", own_member=True)
     for url in ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://node.example"]:
-        Client(url, "token").close()
+        Client(url, "token", own_member=True).close()
 
 
 def test_transfers_and_feeds_are_carried_past_frozen_and_failing_nodes() -> None:
@@ -123,7 +126,9 @@ def test_transfers_and_feeds_are_carried_past_frozen_and_failing_nodes() -> None
         socket.create_server(("127.0.0.1", 0)) as frozen,
         scripted_node() as (first, first_replies, _),
         scripted_node() as (second, second_replies, second_requests),
-        Client([f"http://127.0.0.1:{frozen.getsockname()[1]}", first, second], "token") as client,
+        Client(
+            [f"http://127.0.0.1:{frozen.getsockname()[1]}", first, second], "token", own_member=True
+        ) as client,
     ):
         first_replies[:] = [page] * 20
         second_replies[:] = [(502, "from a proxy")] * 20
@@ -144,7 +149,7 @@ def test_a_node_that_judges_a_transfer_keeps_the_wait_at_a_failing_one_short() -
     with (
         scripted_node() as (failing, failures, requests),
         scripted_node() as (judge, replies, _),
-        Client([failing, judge], "token") as client,
+        Client([failing, judge], "token", own_member=True) as client,
     ):
         failures[:] = [(502, "from a proxy")] * 50
         replies[:] = [answer("refused", code="busy", can_retry=True)] * 4

@@ -191,6 +191,8 @@ def test_a_customer_captures_cash_and_buys_a_bond(members, wallet_url, service, 
     assert service.accept(buy) == service.accept(buy)
     assert service.decline(Decision(id="no", offer=sale.offer)).code == "offer_gone"
     assert [str(it) for it in service.balances(sub=900).values()] == ["0", "0.50 EUR", "5 BOND"]
+    assert [str(it) for it in service.sub_account(900).assets] == ["0.50 EUR", "5 BOND"]
+    assert service.status().accounts["desk"].address == members[0]["address"]
     feed = service.incoming(None, sub=900, all_assets=True, offers=True).payments
     assert [it.offer for it in feed if it.kind == "offered"] == [held, sale.offer]
     assert service.incoming(None, sub=900).payments == ()

@@ -64,7 +64,7 @@ def test_an_amount_that_could_be_read_in_two_ways_is_refused():
 
 
 def test_cash_is_swapped_for_a_bond(members):
-    client = Client(members[1]["url"], Path(members[1]["token_file"]).read_text())
+    client = Client(members[1]["url"], Path(members[1]["token_file"]).read_text(), own_member=True)
     manifest = Manifest.model_validate_json(Path(members[0]["manifest_file"]).read_text())
     euro, bond = manifest.unit("EUR"), manifest.unit("BOND")
     funds, seller_key, buyer_key = (

@@ -87,30 +87,43 @@ def node(heads_named: list[str | None]) -> Iterator[Serve]:
 
 @pytest.mark.parametrize("stuck", [GONE, answer("unknown")])
 def test_a_transfer_goes_on_from_a_node_that_gives_it_no_outcome(node: Serve, stuck: bytes) -> None:
-    assert Client([node(stuck), node(SAVED)], "token").deliver(TRANSFER, 30) == Saved(
-        TRANSFER.id, 7
-    )
+    assert Client([node(stuck), node(SAVED)], "token", own_member=True).deliver(
+        TRANSFER, 30
+    ) == Saved(TRANSFER.id, 7)
 
 
 def test_history_is_gone_only_once_each_node_has_been_tried(
     node: Serve, heads_named: list[str | None]
 ) -> None:
-    assert Client(node(GONE), "token").deliver(TRANSFER, 30).last.code == "history_gone"
+    assert (
+        Client(node(GONE), "token", own_member=True).deliver(TRANSFER, 30).last.code
+        == "history_gone"
+    )
     assert len(heads_named) == 1, "it is not sent again"
-    assert Client([node(GONE), node(SAVED)], "token").lookup(TRANSFER.id).outcome == "saved"
+    assert (
+        Client([node(GONE), node(SAVED)], "token", own_member=True).lookup(TRANSFER.id).outcome
+        == "saved"
+    )
     pruned = node(error(410, "pruned"))
-    assert Client([pruned, node(page("6", True))], "token").payments(ADDRESS, "5").next == "6"
+    assert (
+        Client([pruned, node(page("6", True))], "token", own_member=True)
+        .payments(ADDRESS, "5")
+        .next
+        == "6"
+    )
     for other, code in [
         (error(500, "other"), "pruned"),
         (error(503, "not_here_yet"), "not_here_yet"),
     ]:
         with pytest.raises(ApiError, match=code):
-            Client([pruned, node(other)], "token").payments(ADDRESS, "5")
+            Client([pruned, node(other)], "token", own_member=True).payments(ADDRESS, "5")
 
 
 def test_a_feed_leaves_a_node_that_neither_moves_nor_is_caught_up(node: Serve) -> None:
     urls = [node(page("5", False)), node(page("6", True))]
-    assert "6" in [it.next for it in islice(Client(urls, "token").follow(ADDRESS, "5"), 2)]
+    assert "6" in [
+        it.next for it in islice(Client(urls, "token", own_member=True).follow(ADDRESS, "5"), 2)
+    ]
     wallet = WalletService(urls, "token")
     assert "6" in [wallet.incoming("5").next for _ in range(2)]
 
@@ -130,7 +143,11 @@ def test_a_calls_own_time_out_ends_its_wait_for_frozen_nodes(urls: int) -> None:
         all_frozen, ended = [f"http://127.0.0.1:{frozen.getsockname()[1]}"] * urls, []
 
         def call() -> None:
-            ended.append(Client(all_frozen, "token", timeout_s=86_400).deliver(TRANSFER, 0.1))
+            ended.append(
+                Client(all_frozen, "token", own_member=True, timeout_s=86_400).deliver(
+                    TRANSFER, 0.1
+                )
+            )
             with pytest.raises(Unreachable):
                 WalletService(all_frozen, "token", timeout_s=86_400).cancel("a", 0.1)
             ended.append(None)
@@ -155,8 +172,13 @@ def test_a_calls_own_time_out_ends_its_wait_for_frozen_nodes(urls: int) -> None:
 def test_a_damaged_reply_is_undecided_and_the_next_node_is_asked(
     node: Serve, damaged: list[bytes]
 ) -> None:
-    assert isinstance(Client(node(*damaged), "token").deliver(TRANSFER, 0.1), Undecided)
-    assert Client([node(*damaged), node(SAVED)], "token").lookup(TRANSFER.id).outcome == "saved"
+    assert isinstance(
+        Client(node(*damaged), "token", own_member=True).deliver(TRANSFER, 0.1), Undecided
+    )
+    assert (
+        Client([node(*damaged), node(SAVED)], "token", own_member=True).lookup(TRANSFER.id).outcome
+        == "saved"
+    )
 
 
 def test_a_kept_transfer_names_its_head_at_every_rerun(
@@ -166,7 +188,7 @@ def test_a_kept_transfer_names_its_head_at_every_rerun(
     keep(path, lambda: TRANSFER.for_head(head))
     kept = keep(path, lambda: pytest.fail("prepared twice"))
     assert (kept, path.read_bytes()) == (TRANSFER, TRANSFER.to_bytes())
-    delivery = Client(node(error(409, "conflict")), "token").deliver(kept)
+    delivery = Client(node(error(409, "conflict")), "token", own_member=True).deliver(kept)
     assert (type(delivery), heads_named) == (Undecided, [head])
 
 
@@ -175,10 +197,12 @@ def test_a_submission_is_not_refused_if_another_node_may_have_taken_it(
     node: Serve, code: str
 ) -> None:
     broken, refusing = node(b""), node(answer("refused", code=code, can_retry=True))
-    assert Client(refusing, "token").submit(TRANSFER).code == code
-    assert Client([broken, refusing], "token").submit(TRANSFER).outcome == "unknown"
+    assert Client(refusing, "token", own_member=True).submit(TRANSFER).code == code
+    assert (
+        Client([broken, refusing], "token", own_member=True).submit(TRANSFER).outcome == "unknown"
+    )
     forged = node(answer("refused", code="bad_witness", can_retry=False))
-    assert Client([broken, forged], "token").submit(TRANSFER).code == "bad_witness"
+    assert Client([broken, forged], "token", own_member=True).submit(TRANSFER).code == "bad_witness"
 
 
 def wallet_in(head: str, status: str, is_final: bool) -> Callable[[str | None], bytes]:
@@ -195,7 +219,9 @@ def elsewhere(head: str) -> bytes:
 
 def test_a_url_in_another_head_is_passed_over(node: Serve) -> None:
     other, kept = node(elsewhere("02" * 32)), TRANSFER.for_head("01" * 32)
-    assert Client([other, node(SAVED)], "token").deliver(kept) == Saved(TRANSFER.id, 7)
+    assert Client([other, node(SAVED)], "token", own_member=True).deliver(kept) == Saved(
+        TRANSFER.id, 7
+    )
     with pytest.raises(Unreachable):
         WalletService([node(b""), other], "token", head="01" * 32).report("a")
     with pytest.raises(ApiError, match="conflict"):
@@ -220,9 +246,12 @@ def test_an_order_stays_in_the_head_that_first_reported_on_it(node: Serve) -> No
 def test_an_id_is_not_called_unpaid_while_the_partner_is_in_another_head(node: Serve) -> None:
     paying, ended = wallet_in("01" * 32, "saved", True), wallet_in("02" * 32, "failed", True)
     urls, order = [node(ended), node(paying)], Order(id="a", amount=1)
-    for ask in [WalletService.pay, WalletService.report, lambda it, one: it.pay_all([one])]:
+    for ask in [WalletService.pay, WalletService.report]:
         with pytest.raises(ApiError, match="different heads"):
             ask(WalletService(urls, "token"), order)
+    (result,) = WalletService(urls, "token").pay_all([order])
+    assert (result.status, result.final) == ("unknown", False)
+    assert "different heads" in result.message
     assert WalletService(urls, "token", head="01" * 32).pay(order).status == "saved"
     assert WalletService([urls[0], node(ended)], "token").pay(order).status == "failed"
 

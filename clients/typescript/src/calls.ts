@@ -7,19 +7,10 @@ import { fromJson, parseQuickly } from "./json.js";
 import type { Nodes, Reply, Sending } from "./nodes.js";
 import { Answer, ErrorBody } from "./replies.js";
 
-// This library sends only what it can decode, so a node that cannot is older than those bytes.
-const UPGRADING: Answer = {
-  outcome: "refused",
-  final: false,
-  code: "upgrading",
-  can_retry: true,
-  message: "the node cannot read this transfer until it is upgraded; send it again later",
-};
-
 export interface Call<R = unknown> extends Sending {
   /** Whether a reply names what was asked. Any other counts as no reply. */
   isForIt?: (reply: R) => boolean;
-  query?: Record<string, string | number | null | undefined>;
+  query?: Record<string, string | number | boolean | null | undefined>;
 }
 
 export async function call<S extends z.ZodType>(
@@ -42,7 +33,7 @@ export async function call<S extends z.ZodType>(
       read(reply, got, options.isForIt),
     );
   } catch (error) {
-    if (error instanceof LacksHistory) return error.answer as z.output<S>;
+    if (error instanceof LacksHistory) return error.reply as z.output<S>;
     throw error;
   }
 }
@@ -51,7 +42,7 @@ export async function call<S extends z.ZodType>(
 class LacksHistory extends ApiError {
   constructor(
     code: "pruned" | "not_here_yet",
-    readonly answer: unknown,
+    readonly reply: unknown,
   ) {
     super(200, { code, message: "" });
   }
@@ -79,7 +70,7 @@ function read<S extends z.ZodType>(
     const code = Object.is(shape, Answer) && (reply as { code?: string }).code;
     if (code === "history_gone") throw new LacksHistory("pruned", reply);
     if (code === "not_here_yet") throw new LacksHistory(code, reply);
-    return code === "undecodable" ? ({ ...UPGRADING } as z.output<S>) : reply;
+    return reply;
   } catch (cause) {
     if (!(cause instanceof Invalid)) throw cause;
     throw new Unreachable(`the reply (HTTP ${status}) is not Headwater's: check the URL`, {

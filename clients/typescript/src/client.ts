@@ -5,13 +5,17 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AccountReceipt } from "./accounts.js";
 import { tidyAddress } from "./address.js";
 import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs } from "./calls.js";
-import { HeadwaterError, Unreachable } from "./errors.js";
+import { HeadwaterError, Unproven, Unreachable } from "./errors.js";
 import { Nodes, type Sending } from "./nodes.js";
+import { Evidence } from "./outcomes.js";
 import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
+import { Status } from "./status.js";
 import { bodyId, type Transfer } from "./transfer.js";
+import { Trust, type TrustOptions } from "./trust.js";
 
+const DELIVERY_MS = 60_000;
 const PAGE_ITEMS = 1000;
 const NAMED_ORIGINS = 64;
 const LONG_POLL_MS = 10_000;
@@ -39,20 +43,39 @@ export interface FeedOptions {
   offers?: boolean;
 }
 
+/** What a wallet needs of its client, and users do not. */
+export interface Inside {
+  trust: Trust;
+  deliverOnItsWord(transfer: Transfer): Promise<Delivery>;
+}
+export let insideOf: (client: Client) => Inside;
+
+/** A final answer is given only with proof, unless the member is your own. */
 export class Client {
   readonly #nodes: Nodes;
+  readonly #trust: Trust;
+  readonly #timeoutMs: number;
+
+  static {
+    insideOf = (client) => ({
+      trust: client.#trust,
+      deliverOnItsWord: (transfer) => client.#deliver(transfer, DELIVERY_MS, false),
+    });
+  }
 
   /** `url` may be several, in a list or with commas between them: nodes that all know the token. */
   constructor(
     url: string | readonly string[],
     token: string,
-    { timeoutMs = 30_000 }: ClientOptions = {},
+    { timeoutMs = 30_000, ...trust }: ClientOptions & TrustOptions = {},
   ) {
     this.#nodes = new Nodes(url, token, timeoutMs);
+    this.#trust = new Trust(this.#nodes, trust);
+    this.#timeoutMs = timeoutMs;
   }
 
-  status(): Promise<replies.Status> {
-    return call(this.#nodes, replies.Status, ["status"]);
+  status(): Promise<Status> {
+    return call(this.#nodes, Status, ["status"]);
   }
 
   /** The head's first, as the member tells it. Compare its `headId` with one that you trust. */
@@ -66,7 +89,9 @@ export class Client {
     { asset = 0, subAccounts = false } = {},
   ): Promise<replies.Balance> {
     const path = ["addresses", tidyAddress(address), "balance"];
-    return call(this.#nodes, replies.Balance, path, { query: asking({ asset, subAccounts }) });
+    return call(this.#nodes, replies.Balance, path, {
+      query: { asset, sub_accounts: subAccounts },
+    });
   }
 
   /** In this member's last saved snapshot. It works while another firm is down. */
@@ -75,7 +100,7 @@ export class Client {
     { asset = 0, subAccounts = false } = {},
   ): Promise<replies.SavedBalance> {
     const path = ["addresses", tidyAddress(address), "balance"];
-    const query = { ...asking({ asset, subAccounts }), last_saved: "true" };
+    const query = { asset, sub_accounts: subAccounts, last_saved: true };
     return call(this.#nodes, replies.SavedBalance, path, { query });
   }
 
@@ -107,7 +132,7 @@ export class Client {
   /** All that this public key would be paid if the head ended. */
   ownerBalance(owner: string, { asset = 0 } = {}): Promise<replies.OwnerBalance> {
     return call(this.#nodes, replies.OwnerBalance, ["owners", owner, "balance"], {
-      query: asking({ asset }),
+      query: { asset },
     });
   }
 
@@ -116,24 +141,42 @@ export class Client {
     address: string,
     { subAccounts = false } = {},
   ): AsyncGenerator<replies.OpenOffer, void> {
-    const path = ["addresses", tidyAddress(address), "offers"];
-    const query = { after: null as string | null, limit: PAGE_ITEMS, ...asking({ subAccounts }) };
+    let after: string | null = null;
     do {
-      const page = await call(this.#nodes, replies.OpenOffers, path, { query });
+      const page: replies.OpenOffers = await this.offersPage(address, after, { subAccounts });
       yield* page.offers;
-      query.after = page.next;
-    } while (query.after !== null);
+      after = page.next;
+    } while (after !== null);
+  }
+
+  /** One page of `offers`. After the settlement, it has those that were `returned`. */
+  async offersPage(
+    address: string,
+    after: string | null = null,
+    { subAccounts = false } = {},
+  ): Promise<replies.OpenOffers> {
+    const path = ["addresses", tidyAddress(address), "offers"];
+    const query = { after, limit: PAGE_ITEMS, sub_accounts: subAccounts };
+    return call(this.#nodes, replies.OpenOffers, path, { query });
   }
 
   /** Oldest first. Each page that this reads is true of its own snapshot. */
   async *entries(address: string, { asset = 0 } = {}): AsyncGenerator<replies.Unspent, void> {
-    const path = ["addresses", tidyAddress(address), "entries"];
-    const query = { after: null as string | null, limit: PAGE_ITEMS, ...asking({ asset }) };
+    let after: string | null = null;
     do {
-      const page = await call(this.#nodes, replies.Entries, path, { query });
+      const page: replies.Entries = await this.entriesPage(address, after, { asset });
       yield* page.entries;
-      query.after = page.next;
-    } while (query.after !== null);
+      after = page.next;
+    } while (after !== null);
+  }
+
+  async entriesPage(
+    address: string,
+    after: string | null = null,
+    { asset = 0 } = {},
+  ): Promise<replies.Entries> {
+    const path = ["addresses", tidyAddress(address), "entries"];
+    return call(this.#nodes, replies.Entries, path, { query: { after, limit: PAGE_ITEMS, asset } });
   }
 
   /** The encoded bodies that made these entries, as far as the member still has them. */
@@ -153,30 +196,70 @@ export class Client {
     }
   }
 
-  lookup(transferId: string): Promise<replies.Answer> {
-    return call(this.#nodes, replies.Answer, ["transfers", transferId], {
+  /** A final answer with no proof is `unknown`. An id alone proves no rejection. */
+  async lookup(transferId: string): Promise<replies.Answer> {
+    const answer = await call(this.#nodes, replies.Answer, ["transfers", transferId], {
       isForIt: names(transferId),
     });
+    return this.#ifProven(answer, transferId.toLowerCase());
   }
 
+  /** It shows nothing until you verify it. */
   receipt(transferId: string): Promise<Receipt> {
     return call(this.#nodes, Receipt, ["transfers", transferId, "receipt"], {
       isForIt: names(transferId),
     });
   }
 
-  deposit(depositId: string): Promise<replies.Progress> {
+  /** Only at your own member. */
+  async deposit(depositId: string): Promise<replies.Progress> {
+    this.#trust.ensureOwnMember("a deposit's progress");
     return call(this.#nodes, replies.Progress, ["deposits", depositId]);
   }
 
-  withdrawal(number: number): Promise<replies.Progress> {
+  /** Only at your own member. */
+  async withdrawal(number: number): Promise<replies.Progress> {
+    this.#trust.ensureOwnMember("a withdrawal's progress");
     return call(this.#nodes, replies.Progress, ["withdrawals", number]);
   }
 
   /** Sends it once. An error from this does not mean that it failed: prefer `deliver`. */
   async submit(transfer: Transfer, waitMs = LONG_POLL_MS): Promise<replies.Answer> {
     const misses: HeadwaterError[] = [];
-    return forAllTries(await this.#submit(transfer, { waitMs, misses }), misses);
+    const answer = forAllTries(await this.#submit(transfer, { waitMs, misses }), misses);
+    return this.#ifProven(answer, transfer.id, transfer);
+  }
+
+  #ifProven(answer: replies.Answer, id: string, transfer?: Transfer): Promise<replies.Answer> {
+    const deadline = performance.now() + this.#timeoutMs;
+    return this.#proven(answer, id, transfer, deadline).catch((error: unknown) => {
+      const { message } = ownError(error);
+      return { id, outcome: "unknown", final: false, code: "unproven", message };
+    });
+  }
+
+  async #proven(
+    answer: replies.Answer,
+    id: string,
+    transfer: Transfer | undefined,
+    deadline: number,
+  ): Promise<replies.Answer> {
+    if (this.#trust.isOwnMember || !answer.final) return answer;
+    let evidence;
+    try {
+      evidence = await Evidence.of(this.#nodes, this.#trust, transfer?.head, deadline);
+      await evidence.prove(answer, id, transfer);
+      return answer;
+    } catch (thrown) {
+      // A made-up proof can fail in an encoder too.
+      const cause = thrown instanceof HeadwaterError ? thrown : new Unproven(String(thrown));
+      const said = answer.outcome === "saved" ? "saved" : `rejected (${answer.code})`;
+      const message = `the member says ${said}, which is not proven: ${cause.message}`;
+      const error = new Unproven(message, { cause });
+      // Another node may do better, but none makes up for a missing manifest.
+      error.isTransient = cause.isTransient || (evidence !== undefined && this.#nodes.areSeveral);
+      throw error;
+    }
   }
 
   #submit(transfer: Transfer, options: Sending): Promise<replies.Answer> {
@@ -190,16 +273,22 @@ export class Client {
   }
 
   /**
-   * Sends the same bytes until the answer is final, retrying cannot help, or time is up.
+   * Sends the same bytes until an outcome is proven, retrying cannot help, or time is up.
    * No fault of the network or the member throws. It is safe to repeat, at any member.
    */
-  async deliver(transfer: Transfer, { timeoutMs = 60_000 } = {}): Promise<Delivery> {
+  deliver(transfer: Transfer, { timeoutMs = DELIVERY_MS } = {}): Promise<Delivery> {
+    return this.#deliver(transfer, timeoutMs, true);
+  }
+
+  async #deliver(transfer: Transfer, timeoutMs: number, needsProof: boolean): Promise<Delivery> {
     const deadline = performance.now() + timeoutMs;
     let firstWaitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
     for (let [failures, waitMs] = [0, firstWaitMs]; ; failures++) {
       const began = performance.now();
       const misses: HeadwaterError[] = [];
-      const last = await this.#submit(transfer, { waitMs, deadline, misses }).catch(ownError);
+      const last = await this.#submit(transfer, { waitMs, deadline, misses })
+        .then((it) => (needsProof ? this.#proven(it, transfer.id, transfer, deadline) : it))
+        .catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;
@@ -231,15 +320,18 @@ export class Client {
 
   /**
    * One page of the feed. `cursor` may also be "now", or null for the head's start.
+   * Only your own member is believed.
    */
   async payments(
     address: string,
     cursor: string | null,
     options: { limit?: number; waitMs?: number; signal?: AbortSignal } & FeedOptions = {},
   ): Promise<replies.Payments> {
-    const { limit = PAGE_ITEMS, waitMs, signal } = options;
+    this.#trust.ensureOwnMember("a member's feed");
+    const { limit = PAGE_ITEMS, waitMs, signal, asset, subAccounts, offers } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
-    const query = { from: cursor, limit, ...asking(options) };
+    const assets = asset === "all" ? { all_assets: true } : { asset };
+    const query = { from: cursor, limit, ...assets, sub_accounts: subAccounts, offers };
     const page = await call(this.#nodes, replies.Payments, path, { waitMs, signal, query });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
@@ -272,18 +364,6 @@ export class Client {
       }
     }
   }
-}
-
-/** Leaves out the defaults, which a node before 0.8.0 would refuse. */
-function asking({ asset = 0, subAccounts, offers }: FeedOptions) {
-  const flag = (isSet?: boolean) => (isSet ? "true" : null);
-  const named = asset === "all" || asset === 0 ? null : asset;
-  return {
-    asset: named,
-    all_assets: flag(asset === "all"),
-    sub_accounts: flag(subAccounts),
-    offers: flag(offers),
-  };
 }
 
 function names(transferId: string) {

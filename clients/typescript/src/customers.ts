@@ -3,6 +3,8 @@
 import { z } from "zod";
 
 import { Amount, Count, Hex32 } from "./json.js";
+import { Sum } from "./trades.js";
+import { Unit } from "./units.js";
 
 const Scope = z.enum(["read", "pay"]);
 export type Scope = z.output<typeof Scope>;
@@ -11,8 +13,10 @@ export const SubAccount = z.object({
   account: z.string(),
   sub: Count,
   address: z.string(),
-  /** Only where it is looked up or listed, and a member has answered. */
+  /** Of the coin. Only where it is looked up or listed, and a member has answered. */
   available: Amount.nullish(),
+  /** The same for each other asset. */
+  assets: z.array(Sum).nullish(),
   token_scope: Scope.nullable(),
   id_prefix: z.string(),
 });
@@ -25,13 +29,13 @@ export const SubAccountToken = z.object({
   token: z.string(),
   scope: Scope,
   id_prefix: z.string(),
-  account: z.string().optional(),
-  sub: Count.optional(),
+  account: z.string(),
+  sub: Count,
 });
 /** The wallet shows `token` only once. Its holder's ids must start with `id_prefix`. */
 export type SubAccountToken = z.output<typeof SubAccountToken>;
 
-export const StatementPage = z.object({
+export const StatementPage = Unit.partial().extend({
   lines: z.array(
     z.object({
       kind: z.enum(["deposit", "received", "moved", "paid", "withdrawn", "offered", "returned"]),

@@ -1,9 +1,13 @@
 /** What can go wrong. None of these ever means that a submitted transfer failed. */
 
+import type { Problem } from "./replies.js";
+
 export class HeadwaterError extends Error {
   override name = this.constructor.name;
   /** Whether the same request may work later. */
-  readonly isTransient: boolean = false;
+  isTransient = false;
+  /** For a call that opens sub-accounts: how many of them, from the first, are open. */
+  done = 0;
 }
 
 /** A value breaks a rule of the format. `rule` is its name in the test vectors. */
@@ -27,20 +31,12 @@ export class TooLittle extends HeadwaterError {
   }
 }
 
-/** Too few of the listed entries are shown to be the address's. Nobody was paid. */
-export class Unproven extends HeadwaterError {
-  constructor(address: string) {
-    super(
-      `the member has not shown that the entries it lists are at ${address}: its history or ` +
-        "its main ledger is away, it is older than release 0.9.0, or it lies. " +
-        "Use another, or ownMember: true if it is your own",
-    );
-  }
-}
+/** The member has not proven what it says. That may be true all the same. */
+export class Unproven extends HeadwaterError {}
 
 /** No usable reply came. The request may still have been carried out. */
 export class Unreachable extends HeadwaterError {
-  override readonly isTransient = true;
+  override isTransient = true;
 }
 
 /** No connection was made, so this try was not carried out. An earlier one may have been. */
@@ -48,12 +44,15 @@ export class NotConnected extends Unreachable {
   override name = "Unreachable";
 }
 
-/** The member's error reply. `code` is stable. */
+/** The server's error reply. `code` is stable, and `problem` is the whole reply. */
 export class ApiError extends HeadwaterError {
-  override readonly isTransient: boolean;
   readonly code: string;
   readonly waitingFor: number[];
   readonly historyFrom: number | undefined;
+  readonly historyFromMs: number | undefined;
+  readonly answer: Problem["answer"];
+  readonly index: number | undefined;
+  readonly short: NonNullable<Problem["short"]>;
   /** The server's own, if the request named another. */
   readonly head: string | undefined;
   /** For a feed that cannot go on from the cursor given: one that it can go on from. */
@@ -61,20 +60,17 @@ export class ApiError extends HeadwaterError {
 
   constructor(
     readonly status: number,
-    problem: {
-      code: string;
-      message: string;
-      waiting_for?: number[];
-      history_from?: number;
-      head?: string;
-      resume_from?: string;
-    },
+    readonly problem: Problem,
   ) {
     super(`${problem.code}: ${problem.message}`);
     this.isTransient = [408, 429, 502, 503].includes(status);
     this.code = problem.code;
     this.waitingFor = problem.waiting_for ?? [];
     this.historyFrom = problem.history_from;
+    this.historyFromMs = problem.history_from_ms;
+    this.answer = problem.answer;
+    this.index = problem.index;
+    this.short = problem.short ?? [];
     this.head = problem.head;
     this.resumeFrom = problem.resume_from;
   }

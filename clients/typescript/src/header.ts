@@ -1,10 +1,12 @@
 /** Snapshot headers of every version, and their hashes. */
 
+import { blake3 } from "@noble/hashes/blake3.js";
+import { hex } from "@scure/base";
 import * as P from "micro-packed";
 import { z } from "zod";
 
 import { Amount, fromJson, Hex32, Total, U32, U64 } from "./json.js";
-import { rootOfLeaves } from "./merkle.js";
+import { parent, rootOfLeaves } from "./merkle.js";
 import { HASH, hashOf, list, option, PAIR } from "./wire.js";
 
 const WholeHeader = z.object({
@@ -148,6 +150,14 @@ export function headerHash(header: ShownHeader): string {
       : hashOf("summary", SUMMARY_V3, [shown, accounts]);
   const digest = withLandmarks(summary, shown.landmarks);
   return chainedHash(header.head, header.number, header.previous, digest);
+}
+
+/** Whether its snapshot applied just the transfers with these ids, in this order. */
+export function hasApplied(header: Header, ids: readonly string[]): boolean {
+  const salts = blake3.create({ key: hex.decode(header.inputs) });
+  const leaves =
+    header.version === 1 ? ids : ids.map((id) => parent(hex.encode(salts.xof(32)), id));
+  return ids.length === header.transfer_count && rootOfLeaves(leaves) === header.transfers_root;
 }
 
 export const landmarksHash = (landmarks: string[] = []): string | undefined =>

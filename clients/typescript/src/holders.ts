@@ -1,4 +1,4 @@
-/** Whether a wallet may hold a whole batch. A refusal speaks only for the try that gets it. */
+/** Whether a wallet may hold a batch. A refusal speaks only for the try that gets it. */
 
 import { ApiError, type HeadwaterError, NotConnected, Unreachable } from "./errors.js";
 
@@ -12,7 +12,7 @@ export function isUncovered(error: unknown): boolean {
 
 /** Of the tries of one call. */
 export class Holders {
-  #isInDoubt = false;
+  isInDoubt = false;
 
   /** `request` gets the list for its misses. Its refusal stands only if no try is in doubt. */
   async noting<T>(request: (misses: HeadwaterError[]) => Promise<T>): Promise<T> {
@@ -21,8 +21,8 @@ export class Holders {
       return await request(misses);
     } catch (cause) {
       // A try with no reply may still be on its way, so no later refusal ends the doubt.
-      this.#isInDoubt ||= misses.some(mayBeTaken);
-      throw isUncovered(cause) && this.#isInDoubt ? new Unreachable(IN_DOUBT, { cause }) : cause;
+      this.isInDoubt ||= misses.some(mayBeTaken);
+      throw isUncovered(cause) && this.isInDoubt ? new Unreachable(IN_DOUBT, { cause }) : cause;
     }
   }
 }

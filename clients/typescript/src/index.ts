@@ -36,25 +36,22 @@ export { parseReceipt, receiptToJson, verifyReceipt, type Receipt } from "./rece
 export type {
   Answer,
   Balance,
+  Entries,
   OpenOffer,
+  OpenOffers,
   Payment,
   Payments,
+  Problem,
   Progress,
   SavedBalance,
   SavedLink,
-  Status,
   Unspent,
 } from "./replies.js";
-export {
-  verifyWebhook,
-  verifyWebhookBatch,
-  WalletService,
-  type Incoming,
-  type IncomingPage,
-  type Order,
-  type Refused,
-  type Report,
-} from "./service.js";
+export { verifyWebhook, verifyWebhookBatch, WalletService } from "./service.js";
+export type { Incoming, IncomingPage, Order, Refused, Report, Reports } from "./orders.js";
+export type { Status } from "./status.js";
+export type { TrustOptions } from "./trust.js";
+export type { WalletStatus } from "./wallet-status.js";
 export type { Decision, Sum, Terms } from "./trades.js";
 export {
   Transfer,

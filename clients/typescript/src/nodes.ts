@@ -10,7 +10,7 @@ const FIRST_PATIENCE_MS = 250;
 /** A try that is given up must send all its bytes again, so a long request gets time for them. */
 const SLOW_BYTES_PER_MS = 125;
 /** Lets an answer arrive that a node gives at the caller's deadline. */
-const GRACE_MS = 1000;
+export const GRACE_MS = 1000;
 /** Once one node lacks some history, a slow one gets this long. It may be asking its object store. */
 const HISTORY_PATIENCE_MS = 6000;
 /** The longest honest reply, a page of a feed, is under a third of this. */

@@ -2,7 +2,7 @@
 
 import { z } from "zod";
 
-import { Amount, Count, Hex32, Reference, Total } from "./json.js";
+import { Amount, Count, Hex32, Reference, Total, U64 } from "./json.js";
 import { Body, Offer, Output } from "./transfer.js";
 import { Unit } from "./units.js";
 
@@ -33,34 +33,59 @@ export const Answer = z.discriminatedUnion("outcome", [
 /** Only `saved` and `rejected` are final. After any other, the transfer may yet be saved. */
 export type Answer = z.output<typeof Answer>;
 
-export const ErrorBody = z.object({
-  error: z.object({
-    code: z.string(),
-    head: Hex32.optional(),
-    message: z.string(),
-    waiting_for: z.array(Count).optional(),
-    history_from: Count.optional(),
-    resume_from: z.string().optional(),
-  }),
+/** What an account or a sub-account lacks for its part of a whole batch. */
+const Shortfall = z.object({
+  account: z.string(),
+  sub: Count.optional(),
+  /** Left out for the coin. */
+  unit: Unit.optional(),
+  has: Total,
+  needs: Total,
 });
 
-export const OwnerBalance = Sum.extend({ snapshot: Count });
+const Problem = z.object({
+  code: z.string(),
+  head: Hex32.optional(),
+  message: z.string(),
+  waiting_for: z.array(Count).optional(),
+  history_from: Count.optional(),
+  history_from_ms: z.coerce.number().optional(),
+  /** The member's word, with no proof. */
+  answer: Answer.optional(),
+  resume_from: z.string().optional(),
+  /** The place of the order that it is about, in the caller's list. */
+  index: Count.optional(),
+  short: z.array(Shortfall).optional(),
+});
+export type Problem = z.output<typeof Problem>;
+
+export const ErrorBody = z.object({ error: Problem });
+
+const SumAt = Sum.extend({ snapshot: Count });
+
+export const OwnerBalance = SumAt.extend({ owner: Hex32 });
 export type OwnerBalance = z.output<typeof OwnerBalance>;
 
-export const Balance = OwnerBalance.extend({
+export const Balance = SumAt.extend({
+  address: z.string(),
   entries: Count,
   /** After the settlement: its open offers, which were paid out with `amount`. */
   returned: Amount.optional(),
 });
 export type Balance = z.output<typeof Balance>;
 
-export const SavedBalance = OwnerBalance.extend({ may_be_outdated: z.boolean() });
+export const SavedBalance = SumAt.extend({ may_be_outdated: z.boolean() });
 export type SavedBalance = z.output<typeof SavedBalance>;
 
 const Unspent = z.object({ id: Hex32, amount: Amount });
 export type Unspent = z.output<typeof Unspent>;
 
-export const Entries = z.object({ entries: z.array(Unspent), next: z.string().nullable() });
+export const Entries = z.object({
+  snapshot: Count,
+  entries: z.array(Unspent),
+  next: z.string().nullable(),
+});
+export type Entries = z.output<typeof Entries>;
 
 export const Origins = z.object({ bodies: z.array(Reference), before: Count.nullable() });
 
@@ -68,7 +93,15 @@ const OpenOffer = Sum.extend({ entry: Hex32, maker: z.string(), offer: Offer });
 /** One that nobody has spent. It may have lapsed. */
 export type OpenOffer = z.output<typeof OpenOffer>;
 
-export const OpenOffers = z.object({ offers: z.array(OpenOffer), next: z.string().nullable() });
+export const OpenOffers = z.object({
+  snapshot: Count,
+  offers: z.array(OpenOffer),
+  /** Once the head has settled none is open, and these went back to their makers. */
+  returned: z.array(OpenOffer).default([]),
+  returned_ms: Count.optional(),
+  next: z.string().nullable(),
+});
+export type OpenOffers = z.output<typeof OpenOffers>;
 
 const Movement = Sum.extend({
   cursor: z.string(),
@@ -86,7 +119,12 @@ const Payment = z.discriminatedUnion("kind", [
   Movement.extend({ kind: z.literal("received"), entry: Hex32, ...paid }),
   Movement.extend({ kind: z.literal("change"), entry: Hex32, reference: Reference }),
   Movement.extend({ kind: z.literal("spent"), inputs: z.array(Hex32), outputs: z.array(Output) }),
-  Movement.extend({ kind: z.literal("withdrawal"), number: Count, ...paid }),
+  Movement.extend({
+    kind: z.literal("withdrawal"),
+    number: Count,
+    place: Count.optional(),
+    ...paid,
+  }),
   Movement.extend({ kind: z.literal("offered"), ...offered, reference: Reference }),
   Movement.extend({ kind: z.literal("offer_ended"), ...offered, by: z.string(), returned: Amount }),
   Movement.extend({
@@ -121,45 +159,10 @@ export const Progress = z.object({
   final: z.boolean(),
   stage: z.enum(["not_on_ledger", "locked", "absorbed", "credited", "refunded"]).optional(),
   paid: z.boolean().optional(),
+  id: Hex32.optional(),
+  deadline: U64.nullish(),
+  number: Count.optional(),
+  entry: Hex32.optional(),
 });
 /** Of a deposit, which has a `stage`, or of a withdrawal, which has `paid`. */
 export type Progress = z.output<typeof Progress>;
-
-export const Status = z.object({
-  head: Hex32,
-  member: Count,
-  members: Count,
-  condition: z.enum(["recovering", "opening", "saving", "stalled", "halted", "closing", "settled"]),
-  halted: z.string().nullable(),
-  obstacle: z.string().nullable(),
-  waiting_for: z.array(Count),
-  unreachable: z.array(Count),
-  stall_ms: Count,
-  saved: Count,
-  history_from: Count,
-  snapshot_height: Count,
-  ledger: z
-    .object({
-      height: Count,
-      final_height: Count,
-      block_ms: Count,
-      lag_ms: Count,
-      fuel: Amount,
-      has_dispute_reserve: z.boolean(),
-      needs_fuel: z.boolean(),
-      deposits_waiting: Total,
-      deposits_uncredited: Count,
-      window_blocks_left: Count.nullable(),
-      closes_in_blocks: Count.nullable(),
-    })
-    .nullable(),
-  exit_amount: Amount,
-  withdrawals_in_transit: Total,
-  assets: z
-    .array(
-      Unit.extend({ exit_amount: Amount, withdrawals_in_transit: Total, deposits_waiting: Total }),
-    )
-    .default([]),
-  version: z.string(),
-});
-export type Status = z.output<typeof Status>;

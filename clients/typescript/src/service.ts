@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { z } from "zod";
 
+import { note, openBatches, requestFor, resultOf, type Row, rowsOf, setAside } from "./batches.js";
 import { type Call, call, leaveIfStuck, pauseMs } from "./calls.js";
 import type { ClientOptions } from "./client.js";
 import {
@@ -17,42 +18,26 @@ import {
 } from "./customers.js";
 import { ensure, HeadwaterError } from "./errors.js";
 import { Holders, isUncovered } from "./holders.js";
-import { Amount, Count, fromJson, Hex32 } from "./json.js";
-import { Nodes } from "./nodes.js";
+import { Count, fromJson } from "./json.js";
+import { GRACE_MS, Nodes } from "./nodes.js";
 import { OneHead } from "./one-head.js";
-import { ErrorBody } from "./replies.js";
-import { Balances, type Decision, Offers, type Sum, Terms } from "./trades.js";
-import { Unit } from "./units.js";
+import {
+  BatchReport,
+  Incoming,
+  IncomingPage,
+  type Order,
+  type Refused,
+  Report,
+  Reports,
+  textOf,
+} from "./orders.js";
+import { Balances, type Decision, Offers, type Sum, type Terms } from "./trades.js";
+import { WalletStatus } from "./wallet-status.js";
 
 const PAGE_ITEMS = 1000;
-const BATCH_ORDERS = 1000;
 const BATCH_SUB_ACCOUNTS = 10_000;
 const WAIT_MS = 2000;
 const WEBHOOK_TOLERANCE_S = 300;
-const PASSING_CODES = ["busy", "not_ready", "rate_limited"];
-
-/** Keep `created_at` with the order, as every resend must have the same. */
-export interface Order {
-  id: string;
-  amount: bigint;
-  /** Its code. With none, the coin. */
-  asset?: string;
-  to?: string;
-  reference?: string;
-  account?: string;
-  /** Pays from that sub-account. */
-  sub?: number;
-  created_at?: Date;
-  /** A height of the main ledger. If it passes first, the order fails with `expired`. */
-  valid_until?: number;
-  price?: { amount: bigint; asset: string };
-  /** For an offer or a reservation: the last height at which `to` can take it. */
-  until?: number;
-  /** For a withdrawal: it may share a list with others. */
-  bulk?: boolean;
-  /** In a batch, unless it is a payment. For example, `withdrawal`. */
-  kind?: string;
-}
 
 /** Unless asked, a list has only the coin, and no offers. */
 interface Lens {
@@ -65,78 +50,12 @@ interface InAccount {
   account?: string;
 }
 
-const Report = z.object({
-  id: z.string().optional(),
-  head: Hex32.optional(),
-  earlier_head: Hex32.optional(),
-  status: z.enum(["pending", "saved", "cancelled", "failed", "stopped"]),
-  final: z.boolean(),
-  message: z.string(),
-  from: z.string().optional(),
-  sub: Count.optional(),
-  to: z.string().optional(),
-  amount: Amount.optional(),
-  /** Left out for the coin. */
-  unit: Unit.optional(),
-  offer: Terms.optional(),
-  reference: z.string().optional(),
-  transfer: Hex32.optional(),
-  snapshot: Count.optional(),
-  payout: z
-    .object({
-      final: z.boolean(),
-      number: Count.optional(),
-      /** In its list, if it is in one. */
-      place: Count.optional(),
-      entry: Hex32.optional(),
-    })
-    .optional(),
-  code: z.string().optional(),
-  /** Transfers by which another holder of the keys has paid under this id. */
-  other_payments: z.array(Hex32).optional(),
-});
-/** Until it is `final`, send the same order again, and never pay another way. */
-export type Report = z.output<typeof Report>;
-
-const Refused = ErrorBody.extend({ id: z.string() });
-/** The error that one order of a batch would have thrown alone. */
-export type Refused = z.output<typeof Refused>;
-
-const Incoming = Unit.partial().extend({
-  entry: Hex32,
-  account: z.string(),
-  sub: Count.optional(),
-  kind: z.enum(["received", "deposit", "sweep", "gap", "offered", "offer_ended"]),
-  offer: Terms.optional(),
-  outcome: z
-    .enum(["accepted", "declined", "captured", "released", "retracted", "lapsed"])
-    .optional(),
-  returned: Amount.optional(),
-  amount: Amount,
-  from: z.array(z.string()),
-  reference: z.string().nullable(),
-  transfer: Hex32,
-  snapshot: Count,
-  time: z.coerce.date(),
-  cursor: z.string(),
-});
-/** Credit each `entry` once, if its `kind` is `received` or `deposit`. */
-export type Incoming = z.output<typeof Incoming>;
-
 const Post = z.object({ data: Incoming });
 const AnyPost = z.union([Post, z.object({ events: z.array(Post) })]);
 type PostHeaders = Headers | Record<string, string | string[] | undefined>;
 
-const Page = z.object({ next: z.string(), caught_up: z.boolean() });
-const Reports = Page.extend({ payments: z.array(Report) });
-const IncomingPage = Page.extend({
-  payments: z.array(Incoming),
-  left_out: z.array(z.string()).default([]),
-});
-export type IncomingPage = z.output<typeof IncomingPage>;
 const Status = z.object({ ledger_height: Count.nullable() });
 const BookStatus = z.object({ book_snapshot: Count.optional() });
-const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
 
 /** No error means that a payment failed, and every call is safe to repeat. */
 export class WalletService {
@@ -241,65 +160,85 @@ export class WalletService {
   }
 
   /**
-   * As `pay`, in batches. The results are in the same order.
-   * With `whole` they go as one batch, of which the wallet takes all or none. It throws
-   * `insufficient_funds` if the account cannot cover them, and no wallet may have taken a try of
-   * this call.
+   * As `pay`, in batches. There is one result for each order, in the same order.
+   * It throws only if it has done nothing. If it is cut short, an order of which it has no report
+   * is `unknown`.
+   *
+   * With `whole` they go as one batch, of which the wallet takes all or none. It then throws if it
+   * has no reports, and with `insufficient_funds` only if no wallet may have taken a try.
    */
-  payAll(
+  async payAll(
     orders: readonly Order[],
     timeoutMs = 600_000,
     { whole = false } = {},
   ): Promise<(Report | Refused)[]> {
-    const results = new Map<string | undefined, Report | Refused>();
+    const rows = rowsOf(orders);
     const within = new OneHead(this.#nodes, this.#head);
     const holders = new Holders();
-    const sendOpen = async (deadline: number) => {
-      ensure(
-        new Set(orders.map(({ id }) => id)).size === orders.length,
-        "RepeatedId",
-        "two have the same id",
+    let cause: HeadwaterError | undefined;
+    const send = async (batch: Row[], deadline: number) => {
+      const { payments } = await holders.noting((misses) =>
+        call(this.#nodes, BatchReport, ["batches"], {
+          head: within.head,
+          body: requestFor(batch, whole),
+          isForIt: (it) =>
+            it.payments.length === batch.length &&
+            batch.every(({ id }, index) => it.payments[index]?.id === id),
+          waitMs: WAIT_MS,
+          deadline,
+          misses,
+        }),
       );
-      const left = orders.filter(({ id }) => whole || !isOver(results.get(id)));
-      const size = whole ? left.length : BATCH_ORDERS;
-      for (let at = 0; at < left.length; at += size) {
-        const payments = left.slice(at, at + size);
-        const body = encoded({ payments, ...(whole && { whole }) });
-        const reply = await holders.noting((misses) =>
-          call(this.#nodes, BatchReport, ["batches"], {
-            head: within.head,
-            body,
-            isForIt: (it) =>
-              it.payments.length === payments.length &&
-              payments.every(({ id }, index) => it.payments[index]?.id === id),
-            waitMs: WAIT_MS,
-            deadline,
-            misses,
-          }),
-        );
-        for (const result of reply.payments) {
-          results.set(
-            result.id,
-            "error" in result ? result : await noted(within, result, deadline),
-          );
+      holders.isInDoubt = true;
+      // What is paid is noted first, as a doubt about an unpaid id holds for no other.
+      for (const wanted of [false, true]) {
+        for (const [index, row] of batch.entries()) {
+          const result = payments[index];
+          if (result === undefined || isUnpaid(result) !== wanted) continue;
+          note(row, "error" in result ? result : await noted(within, result, deadline));
         }
       }
-      return orders.flatMap(({ id }) => results.get(id) ?? []);
     };
-    return this.#repeat(sendOpen, (all) => all.every(isOver), timeoutMs);
+    const sendOpen = async (deadline: number) => {
+      const batches = openBatches(rows, whole);
+      for (let batch; (batch = batches.shift()) && performance.now() < deadline + GRACE_MS;) {
+        try {
+          await send(batch, deadline);
+          cause = undefined;
+        } catch (error) {
+          cause = error instanceof HeadwaterError ? error : undefined;
+          if (whole) throw error;
+          batches.unshift(...setAside(batch, error));
+          cause = undefined;
+        }
+      }
+      return rows.every((row) => row.hasEnded);
+    };
+    try {
+      await this.#repeat(sendOpen, (haveEnded) => haveEnded, timeoutMs);
+    } catch (error) {
+      const hasDoneAny = rows.some((row) => row.result) || (holders.isInDoubt && !whole);
+      if (!(error instanceof HeadwaterError && hasDoneAny)) throw error;
+    }
+    return rows.map((row) => resultOf(row, cause));
   }
 
   /** The ids that have ended, oldest first. */
   async *payments(fromSnapshot = 0, lens: Lens = {}): AsyncGenerator<Report, void> {
-    for (let from = String(fromSnapshot); ;) {
-      const page = await this.#call(Reports, ["payments"], {
-        query: { from, limit: PAGE_ITEMS, ...flags(lens) },
-      });
+    for (let cursor = String(fromSnapshot); ;) {
+      const page = await this.paymentsPage(cursor, lens);
       yield* page.payments;
       if (page.caught_up) return;
-      leaveIfStuck(this.#nodes, from, page);
-      from = page.next;
+      cursor = page.next;
     }
+  }
+
+  /** One page of `payments`. Its `next` goes on just after it. */
+  async paymentsPage(cursor = "0", { allAssets, offers }: Lens = {}): Promise<Reports> {
+    const query = { from: cursor, limit: PAGE_ITEMS, all_assets: allAssets, offers };
+    const page = await this.#call(Reports, ["payments"], { query });
+    leaveIfStuck(this.#nodes, cursor, page);
+    return page;
   }
 
   /**
@@ -312,10 +251,11 @@ export class WalletService {
       account,
       sub,
       waitMs,
-      ...lens
+      allAssets,
+      offers,
     }: InAccount & Lens & { sub?: number | "all"; waitMs?: number } = {},
   ): Promise<IncomingPage> {
-    const query = { account, sub, from: cursor, limit: PAGE_ITEMS, ...flags(lens) };
+    const query = { account, sub, from: cursor, limit: PAGE_ITEMS, all_assets: allAssets, offers };
     const page = await this.#call(IncomingPage, ["incoming"], { query, waitMs });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
@@ -332,16 +272,27 @@ export class WalletService {
     return page;
   }
 
+  /** With each account's addresses and balances. */
+  status(): Promise<WalletStatus> {
+    return this.#call(WalletStatus, ["status"]);
+  }
+
   /** From which to work out an order's `valid_until`. Null until the wallet knows it. */
   async ledgerHeight(): Promise<number | null> {
     return (await this.#call(Status, ["status"])).ledger_height;
   }
 
-  /** You choose the numbers, from 1. Those that are open already stay as they are. */
+  /**
+   * You choose the numbers, from 1. Those that are open already stay as they are.
+   * An error's `done` says how many of them, from the first, it has opened.
+   */
   async openSubAccounts(
     subs: readonly number[],
     { account }: InAccount = {},
   ): Promise<SubAccount[]> {
+    const bad = subs.findIndex((sub) => !(Number.isInteger(sub) && sub > 0 && sub < 2 ** 32));
+    const complaint = `number ${bad} is not from 1 to 2^32 - 1, so none was opened`;
+    ensure(bad < 0, "Number", `${complaint}: ${String(subs[bad])}`);
     const opened = [];
     for (let at = 0; at < subs.length; at += BATCH_SUB_ACCOUNTS) {
       const some = subs.slice(at, at + BATCH_SUB_ACCOUNTS);
@@ -349,9 +300,16 @@ export class WalletService {
       const isForIt = ({ sub_accounts }: z.output<typeof SubAccounts>) =>
         sub_accounts.length === some.length &&
         sub_accounts.every((it, index) => isOf(account, some[index])(it));
-      opened.push(
-        ...(await this.#call(SubAccounts, ["sub-accounts"], { body, isForIt })).sub_accounts,
-      );
+      try {
+        const reply = await this.#call(SubAccounts, ["sub-accounts"], { body, isForIt });
+        opened.push(...reply.sub_accounts);
+      } catch (error) {
+        if (error instanceof HeadwaterError && at > 0) {
+          error.done = at;
+          error.message = `the first ${at} are open, and then: ${error.message}`;
+        }
+        throw error;
+      }
     }
     return opened;
   }
@@ -409,7 +367,7 @@ export class WalletService {
       const sending = { ...options, isForIt, waitMs: WAIT_MS, head: within.head, deadline };
       return noted(within, await call(this.#nodes, Report, path, sending), deadline);
     };
-    return this.#repeat(send, isOver, timeoutMs);
+    return this.#repeat(send, (report) => report.final, timeoutMs);
   }
 
   /** Until it is done or time is up. It throws a passing error only if no try worked. */
@@ -480,26 +438,13 @@ function signedText(secret: string, headers: PostHeaders, body: Uint8Array): str
   return new TextDecoder().decode(body);
 }
 
-function flags({ allAssets, offers }: Lens): Call["query"] {
-  return { all_assets: allAssets ? "true" : null, offers: offers ? "true" : null };
-}
-
-/** A wallet before 0.9.0 names nobody beside a token. */
 function isOf(account: string | undefined, sub: number | undefined) {
-  return (it: { account?: string; sub?: number }) =>
-    it.sub === undefined || (it.sub === sub && (account ?? it.account) === it.account);
+  return (it: { account: string; sub: number }) =>
+    it.sub === sub && (account ?? it.account) === it.account;
 }
 
 function encoded(value: object): Uint8Array<ArrayBuffer> {
-  // JSON has null for NaN, infinities and invalid dates, and a wallet reads null as "not given".
-  function checked(this: Record<string, unknown>, name: string, field: unknown) {
-    const given = this[name];
-    const isLost =
-      (typeof given === "number" || given instanceof Date) && !Number.isFinite(Number(given));
-    ensure(!isLost, "NotANumber", `\`${name}\` is not a valid number or date`);
-    return typeof field === "bigint" ? String(field) : field;
-  }
-  return new TextEncoder().encode(JSON.stringify(value, checked));
+  return new TextEncoder().encode(textOf(value));
 }
 
 function locate(order: Order | Decision | string): { id: string; query: Call["query"] } {
@@ -510,13 +455,12 @@ function locate(order: Order | Decision | string): { id: string; query: Call["qu
 
 async function noted(within: OneHead, report: Report, deadline?: number): Promise<Report> {
   within.head ??= report.head;
-  if (report.id !== undefined && report.final && report.status !== "saved") {
+  if (report.id !== undefined && isUnpaid(report)) {
     await within.requireAllInIt(report.id, report.code === "head_settled", deadline);
   }
   return report;
 }
 
-function isOver(result: Report | Refused | undefined): boolean {
-  if (result === undefined) return false;
-  return "error" in result ? !PASSING_CODES.includes(result.error.code) : result.final;
+function isUnpaid(result: Report | Refused): boolean {
+  return "status" in result && result.final && result.status !== "saved";
 }

@@ -5,7 +5,7 @@ import { z } from "zod";
 import { Amount, Hex32 } from "./json.js";
 import { Unit } from "./units.js";
 
-const Sum = Unit.extend({ amount: Amount });
+export const Sum = Unit.extend({ amount: Amount });
 export type Sum = z.output<typeof Sum>;
 
 export const Terms = Sum.extend({
@@ -26,6 +26,7 @@ export interface Decision {
   /** Only for a capture of a part. */
   amount?: bigint;
   reference?: string;
+  valid_until?: number;
   created_at?: Date;
 }
 

@@ -16,6 +16,10 @@ const MAX_OUTPUTS = 300;
 const MAX_REFERENCE_BYTES = 36;
 const MAX_TRANSFER_BYTES = 16_384;
 const MAX_NOTE_BYTES = 2048;
+/** Over a year of blocks. A height that is further off is a time or a date. */
+export const MAX_BLOCKS_AHEAD = 2_000_000;
+/** With no height to go by, only this tells a Unix time from one. */
+const LEAST_UNIX_TIME = 10n ** 9n;
 const DOMAIN = "headwater/transfer";
 
 export const Offer = z.object({
@@ -212,13 +216,14 @@ export class Transfer {
     this.witnesses = witnesses;
   }
 
-  /** Throws `Invalid` if no head would take the result. */
+  /** Throws `Invalid` if no head would take the result, or a height cannot be meant. */
   static sign(body: Body, ...keys: SecretKey[]): Transfer {
     checkBody(body);
     const id = bodyId(body);
     const witnesses = keys.map((key) => ({ key: key.public, signature: key.sign(DOMAIN, id) }));
     const transfer = new Transfer(TRANSFER.encode({ body, witnesses }));
     transfer.#checkSize();
+    checkHeights(transfer.body);
     return transfer;
   }
 
@@ -273,7 +278,22 @@ export class Transfer {
   }
 }
 
-function checkBody(body: Body): void {
+function checkHeights(body: Body): void {
+  const advice = "give a height of the main ledger, such as the status's `final_height` + 180";
+  // Whoever ends an offer must fit in with its maker's height, however wild that is.
+  for (const name of body.operation?.link?.takes ? [] : (["valid_from", "valid_until"] as const)) {
+    const height = body[name] ?? 0n;
+    ensure(height < LEAST_UNIX_TIME, "Height", `\`${name}\` is a time, ${height}: ${advice}`);
+  }
+  const first = body.valid_from ?? 0n;
+  const last = first > 0n ? first + BigInt(MAX_BLOCKS_AHEAD) : LEAST_UNIX_TIME - 1n;
+  for (const until of body.outputs.flatMap(({ offer }) => offer?.until ?? [])) {
+    const complaint = `an offer's \`until\` is from ${first} to ${last}, and not ${until}: ${advice}`;
+    ensure(first <= until && until <= last, "Height", complaint);
+  }
+}
+
+export function checkBody(body: Body): void {
   const { version, inputs, outputs, fee, valid_from, valid_until, operation } = body;
   ensure(version === wire.VERSION, "Version", "the version must be 1");
   ensure(isCount(inputs, MAX_INPUTS), "InputCount", `give 1 to ${MAX_INPUTS} inputs`);
@@ -332,8 +352,13 @@ export function checkOutputs(outputs: readonly Output[], isLink = false): void {
     ensure(typeof amount === "bigint", "Amount", "an amount is a bigint, such as 250n");
     ensure(typeof to_main_ledger === "boolean", "Output", "to_main_ledger is true or false");
     ensure(amount > 0n, "ZeroAmount", "each amount must be above 0");
-    const isPayable = !(plainAddress(address).number && to_main_ledger);
+    const isPayable = !(parseAddress(address).number && to_main_ledger);
     ensure(isPayable, "WithdrawalToSubAccount", "the main ledger has no sub-accounts");
+    const complaint =
+      "an address that names a head is watched only there: pay it in the head, or ask the payee " +
+      "for a plain address to withdraw to";
+    ensure(!to_main_ledger || parseAddress(address).head === undefined, "NamesHead", complaint);
+    plainAddress(address);
     const fits = reference instanceof Uint8Array && reference.length <= MAX_REFERENCE_BYTES;
     ensure(fits, "LongReference", `a reference is a Uint8Array of at most ${MAX_REFERENCE_BYTES}`);
   }

@@ -2,14 +2,22 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 
+import { verifyAccount } from "./accounts.js";
 import { addressIn, addressOf, parseAddress, signpost, tidyAddress } from "./address.js";
-import type { Client } from "./client.js";
+import { type Client, insideOf, type Inside } from "./client.js";
 import { ApiError, ensure, HeadwaterError, TooLittle, Unproven } from "./errors.js";
 import type { SecretKey } from "./keys.js";
 import { entriesMade } from "./origins.js";
 import { headId } from "./proofs.js";
 import type { Unspent } from "./replies.js";
-import { checkOutputs, MAX_INPUTS, type Output, totalOf, Transfer } from "./transfer.js";
+import {
+  checkOutputs,
+  MAX_BLOCKS_AHEAD,
+  MAX_INPUTS,
+  type Output,
+  totalOf,
+  Transfer,
+} from "./transfer.js";
 import { VERSION } from "./wire.js";
 
 const VALID_BLOCKS = 180;
@@ -24,7 +32,8 @@ export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "
  * Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
  * It reserves nothing: of two open payments that chose the same entry, one is rejected.
  * One key signs for many addresses, so it spends an entry only once the member has shown what
- * made it. With `ownMember`, the member's word is enough.
+ * made it. `ownMember` tells the client that its member's word is enough, and an `address` that
+ * names a head tells it which head to ask for proofs of.
  */
 export class Wallet {
   readonly address: string;
@@ -32,7 +41,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
-  readonly #isOwnMember: boolean;
+  readonly #inside: Inside;
   #isKeyChecked: boolean;
   #heights = { staleAt: -Infinity, head: "", valid_from: 0n, valid_until: 0n };
 
@@ -46,12 +55,17 @@ export class Wallet {
       ownMember = false,
     } = {},
   ) {
+    const fits =
+      Number.isInteger(validBlocks) && validBlocks > 0 && validBlocks <= MAX_BLOCKS_AHEAD;
+    ensure(fits, "Height", `validBlocks is a count of blocks, from 1 to ${MAX_BLOCKS_AHEAD}`);
     this.#isKeyChecked = Object.values(parseAddress(address)).includes(key.public);
     this.address = tidyAddress(address);
     this.asset = asset;
     this.#client = client;
     this.#key = key;
-    this.#isOwnMember = ownMember;
+    this.#inside = insideOf(client);
+    this.#inside.trust.isOwnMember ||= ownMember;
+    this.#inside.trust.namedHead ??= parseAddress(address).head;
     this.#validBlocks = validBlocks;
   }
 
@@ -103,9 +117,9 @@ export class Wallet {
     // The change goes first, so that the next payment takes that and not this one's entry.
     const amounts = [change, totalOf(coins) - change].filter((amount) => amount > 0n);
     const outputs = amounts.map((amount) => this.#back(amount));
-    // It pays only this address, so losing track of it costs nothing.
+    // It pays only this address, so neither a lie nor losing track of it costs anything.
     const merge = await this.#sign(idsOf(coins), outputs);
-    const merged = await this.#client.deliver(merge);
+    const merged = await this.#inside.deliverOnItsWord(merge);
     if (merged.outcome === "rejected" && merged.spent_by !== undefined) return undefined;
     if (merged.outcome !== "saved") {
       const message = "merging or splitting entries failed; nothing was paid";
@@ -127,7 +141,13 @@ export class Wallet {
       if (has >= needs) break;
     }
     if (listed < needs) throw new TooLittle(this.address, listed, needs);
-    if (has < needs) throw new Unproven(this.address);
+    if (has < needs) {
+      throw new Unproven(
+        `the member has not shown that the entries it lists are at ${this.address}, so nobody ` +
+          "was paid: its history or its main ledger is away, or it lies. Use another, or " +
+          "ownMember: true if it is your own",
+      );
+    }
     coins.sort((a, b) => Number(b.amount - a.amount));
     let missing = needs;
     const last = coins.findIndex((coin) => (missing -= coin.amount) <= 0n);
@@ -135,17 +155,12 @@ export class Wallet {
   }
 
   async #proven(coins: Unspent[]): Promise<Unspent[]> {
-    if (this.#isOwnMember) return coins;
+    if (this.#inside.trust.isOwnMember) return coins;
     const made = new Map<string, bigint>();
-    try {
-      for await (const body of this.#client.origins(this.address, idsOf(coins))) {
-        for (const { id, amount } of entriesMade(body, this.address, this.asset))
-          made.set(id, amount);
-        if (coins.every(({ id }) => made.has(id))) break;
-      }
-    } catch (error) {
-      // A node before release 0.9.0 has no such route.
-      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+    for await (const body of this.#client.origins(this.address, idsOf(coins))) {
+      for (const { id, amount } of entriesMade(body, this.address, this.asset))
+        made.set(id, amount);
+      if (coins.every(({ id }) => made.has(id))) break;
     }
     return coins.filter(({ id, amount }) => made.get(id) === amount);
   }
@@ -155,10 +170,14 @@ export class Wallet {
   }
 
   async #inThisHead(outputs: Output[]): Promise<Output[]> {
-    if (outputs.every(({ address }) => parseAddress(address).head === undefined)) return outputs;
+    // A withdrawal keeps its address, which is refused if it names a head.
+    const isAsGiven = (it: Output) => it.to_main_ledger || !parseAddress(it.address).head;
+    if (outputs.every(isAsGiven)) return outputs;
     const head = headId(await this.#client.manifest());
     return Promise.all(
-      outputs.map(async (it) => ({ ...it, address: await this.#payee(it.address, head) })),
+      outputs.map(async (it) =>
+        isAsGiven(it) ? it : { ...it, address: await this.#payee(it.address, head) },
+      ),
     );
   }
 
@@ -171,7 +190,10 @@ export class Wallet {
 
   async #wasRekeyed(address: string): Promise<boolean> {
     try {
-      return ((await this.#client.account(address)).account.record?.rekeys ?? 0) > 0;
+      const [shown, { trust }] = [await this.#client.account(address), this.#inside];
+      if (!shown.account.record?.rekeys) return false;
+      if (!trust.isOwnMember) await trust.check((it) => verifyAccount(shown, it, address));
+      return true;
     } catch (error) {
       if (error instanceof ApiError && error.code === "forbidden") return false;
       throw error;

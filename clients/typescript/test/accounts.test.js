@@ -8,9 +8,10 @@ import { startDevnet } from "./devnet.js";
 
 const { members, stop } = await startDevnet("--block-ms", "500");
 after(stop);
-const client = new hw.Client(members[1].url, members[1].token);
 const owner = await hw.SecretKey.fromFile(members[0].key_file);
 const manifest = hw.parseManifest(readFileSync(members[0].manifest_file, "utf8"));
+const client = new hw.Client(members[1].url, members[1].token, { manifest });
+const own = new hw.Client(members[1].url, members[1].token, { ownMember: true });
 const head = hw.headId(manifest);
 const payee = hw.addressOf(hw.SecretKey.generate().public);
 
@@ -100,7 +101,7 @@ test("a book is read and checked up to its record", async () => {
   assert.equal(hw.verifyReceipt(receipt, manifest, paying.id), snapshots[0]);
   assert.throws(() => hw.checkLinks(head, book, bodies.slice(1)), { rule: "Book" });
   await assert.rejects(all(client.links(book, { after: "01".repeat(32) })), { code: "not_found" });
-  const rival = hw.Transfer.sign({ ...empty.body, valid_until: 2n ** 40n }, key);
+  const rival = hw.Transfer.sign({ ...empty.body, valid_until: 2n ** 20n }, key);
   assert.equal((await client.submit(rival)).spent_by, empty.id);
 });
 
@@ -114,8 +115,8 @@ test("sub-accounts show only when asked for", async () => {
   await fund(20n, customer);
   assert.deepEqual([await balance(address), await balance(customer)], [1n, 20n]);
   assert.equal(await balance(address, { subAccounts: true }), 21n);
-  assert.deepEqual(moved(await client.payments(address, null)), [[undefined, 1n]]);
-  const { value: page } = await client.follow(address, null, { subAccounts: true }).next();
+  assert.deepEqual(moved(await own.payments(address, null)), [[undefined, 1n]]);
+  const { value: page } = await own.follow(address, null, { subAccounts: true }).next();
   assert.deepEqual(moved(page), [
     [undefined, 1n],
     [2 ** 32 - 1, 20n],

@@ -1,36 +1,24 @@
 // The cases that all three libraries pass, and values that JSON cannot carry.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import { Client, entriesMade, Unreachable, WalletService } from "headwater-client";
+
+import { cases, serve } from "./shared.js";
 
 const ORDER = { id: "mine", amount: 1n };
 const CALLS = {
   pay: (it, timeMs) => it.pay(ORDER, timeMs),
   cancel: (it, timeMs) => it.cancel(ORDER, timeMs),
   report: (it) => it.report(ORDER),
-  pay_all: (it, timeMs) => it.payAll([ORDER], timeMs),
+  pay_all: (it, timeMs) => it.payAll([ORDER], timeMs, { whole: true }),
   sub_account: (it) => it.subAccount(7, { account: "desk" }),
   issue_token: (it) => it.issueToken(7, "pay", { account: "desk" }),
   statement: (it) => it.statement(),
 };
-const VECTORS = process.env.HEADWATER_VECTORS ?? join(import.meta.dirname, "../../../vectors");
 
-const cases = (name) => JSON.parse(readFileSync(join(VECTORS, "../clients/cases", name), "utf8"));
-
-async function serverThatSays(t, reply, status = 200) {
-  const server = createServer((_, response) =>
-    response.writeHead(status).end(JSON.stringify(reply)),
-  );
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${server.address().port}`;
-}
+const serverThatSays = (t, reply, status = 200) => serve(t, () => [status, reply]);
 
 for (const { name, body, address, asset, entries } of cases("origins.json")) {
   test(`a body shows whose its entries are: ${name}`, () => {
@@ -63,6 +51,7 @@ test("a feed is not followed from a later now than the caller's", async (t) => {
   const client = new Client(
     await serverThatSays(t, { error: { code: "stalled", message: "" } }, 503),
     "token",
+    { ownMember: true },
   );
   const pages = client.follow(cases("origins.json")[0].address, "now", {
     signal: AbortSignal.timeout(60_000),
@@ -78,5 +67,6 @@ test("a silent partner leaves a settled head's failure in doubt, whatever came b
   ];
   const urls = [await serverThatSays(t, { payments }), await serverThatSays(t, "away", 502)];
   const paying = new WalletService(urls, "token").payAll([{ ...ORDER, id: "first" }, ORDER], 0);
-  await assert.rejects(paying, Unreachable);
+  const [, mine] = await paying;
+  assert.deepEqual([mine.status, mine.final], ["unknown", false]);
 });

@@ -8,7 +8,7 @@ import { startDevnet, whilePaused } from "./devnet.js";
 
 const { members, stop } = await startDevnet("--block-ms", "500");
 after(stop);
-const clients = members.map(({ url, token }) => new hw.Client(url, token));
+const clients = members.map(({ url, token }) => new hw.Client(url, token, { ownMember: true }));
 const funds = await hw.SecretKey.fromFile(members[0].key_file);
 const wallet = new hw.Wallet(clients[0], funds);
 const newAddress = () => hw.addressOf(hw.SecretKey.generate().public);

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { addressOf, Client, keep, SecretKey, subAccount, Transfer } from "headwater-client";
+import { addressOf, Client, keep, SecretKey, Transfer } from "headwater-client";
 
 const key = SecretKey.generate();
 const address = addressOf(key.public);
@@ -37,7 +37,7 @@ async function scripted(context, replies, options) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${server.address().port}`;
-  return { client: new Client(url, "token", options), requests, url };
+  return { client: new Client(url, "token", { ...options, ownMember: true }), requests, url };
 }
 
 test("the same bytes are sent until the answer is final", async (context) => {
@@ -61,24 +61,6 @@ test("a refused transfer is not sent again sooner than advised", async (context)
   const { client, requests } = await scripted(context, [busy]);
   const { last } = await client.deliver(transfer, { timeoutMs: 59_000 });
   assert.deepEqual([last.retry_after_ms, requests.length], [60_000, 1]);
-});
-
-test("new bytes wait for the upgrade of a node that cannot read them", async (context) => {
-  const bare = { ...body, outputs: [], valid_from: null, valid_until: null };
-  for (const fields of [
-    { outputs: [{ ...outputs[0], address: subAccount(address, 1) }] },
-    { outputs: [{ ...outputs[0], asset: 1 }] },
-    { operation: { link: { book: address, from: address, note: new Uint8Array() } } },
-    { operation: { rekey: { account: address, key: null, book: null } } },
-  ]) {
-    const sent = Transfer.sign({ ...bare, ...fields }, key);
-    const unread = answer("rejected", { code: "undecodable", id: undefined });
-    const saved = answer("saved", { snapshot: 7, id: sent.id });
-    const { client } = await scripted(context, [unread, unread, saved]);
-    const { outcome, code, final, can_retry } = await client.submit(sent);
-    assert.deepEqual([outcome, code, final, can_retry], ["refused", "upgrading", false, true]);
-    assert.equal((await client.deliver(sent)).snapshot, 7);
-  }
 });
 
 test("giving up is undecided", async (context) => {
@@ -143,7 +125,7 @@ test("transfers and feeds are carried past frozen and failing nodes", async (con
   const always = (replies, one) => replies.splice(0, Infinity, ...Array(20).fill(one));
   const page = (next) => reply(200, { payments: [], next, caught_up: true });
   const nodes = await Promise.all([[], first, second].map((list) => scripted(context, list)));
-  const client = new Client(nodes.map((node) => node.url).join(), "token");
+  const client = new Client(nodes.map((node) => node.url).join(), "token", { ownMember: true });
 
   always(first, page("5-0"));
   always(second, reply(502, "from a proxy"));
@@ -179,7 +161,7 @@ test("two calls that leave one node do not go round to it again", async (context
   const page = (caught_up) => ({ payments: [], next: "1.0", caught_up });
   const bad = await scripted(context, [stuck, stuck, reply(200, page(false))]);
   const good = await scripted(context, [reply(200, page(true))]);
-  const client = new Client([bad.url, good.url], "token");
+  const client = new Client([bad.url, good.url], "token", { ownMember: true });
   const ask = () => client.payments(address, "1.0", { waitMs: 600_000 });
   await Promise.all([ask(), ask()]);
   assert.equal((await ask()).caught_up, true);
@@ -189,6 +171,6 @@ test("a cut-off node that is quick does not hide a sound one that is slow", asyn
   const slowly = (response) => setTimeout(answer("saved", { snapshot: 7 }), 600, response);
   const sound = await scripted(context, Array(99).fill(slowly));
   const cutOff = await scripted(context, Array(99).fill(answer("unknown")));
-  const client = new Client([sound.url, cutOff.url], "token");
+  const client = new Client([sound.url, cutOff.url], "token", { ownMember: true });
   assert.equal((await client.deliver(transfer, { timeoutMs: 30_000 })).snapshot, 7);
 });

@@ -166,6 +166,8 @@ test("a customer captures euros, and buys coins with them", async () => {
   assert.deepEqual(await service.accept({ id: "buy", offer }), await service.report("buy"));
   assert.equal((await service.retract({ id: "undo", offer })).code, "offer_gone");
   const { COIN, EUR } = await service.balances({ sub });
+  assert.deepEqual((await service.subAccount(sub)).assets[0], EUR);
+  assert.equal((await service.status()).accounts.desk.address, members[0].address);
   assert.deepEqual([COIN.amount, EUR.amount], [5n, 50n]);
   const { payments } = await service.incoming(null, { sub, allAssets: true, offers: true });
   assert.deepEqual(

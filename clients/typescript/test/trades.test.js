@@ -57,7 +57,7 @@ test("an amount that could be read in two ways is refused", () => {
 test("part of a reservation in euros is captured, and the rest returns", async (context) => {
   const { members, stop } = await startDevnet("--block-ms", "500", "--asset", "EUR:2");
   context.after(stop);
-  const client = new hw.Client(members[1].url, members[1].token);
+  const client = new hw.Client(members[1].url, members[1].token, { ownMember: true });
   const manifest = hw.parseManifest(readFileSync(members[0].manifest_file, "utf8"));
   const { asset } = hw.unitOf(manifest, "EUR");
   const [guestKey, hotelKey] = [hw.SecretKey.generate(), hw.SecretKey.generate()];

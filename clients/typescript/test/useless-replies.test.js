@@ -42,7 +42,7 @@ async function nodes(context, ...replies) {
     return `http://127.0.0.1:${server.address().port}`;
   };
   const [urls, options] = [await Promise.all(replies.map(start)), { timeoutMs: 86_400_000 }];
-  const client = new Client(urls, "token", options);
+  const client = new Client(urls, "token", { ...options, ownMember: true });
   return { client, wallet: new WalletService(urls, "token", options), headsNamed, urls };
 }
 
@@ -172,7 +172,9 @@ test("an id is not called unpaid while the partner is in another head", async (c
   const wallet = (options) => new WalletService(urls, "token", options);
   await assert.rejects(wallet().pay(ORDER), /different heads/);
   await assert.rejects(wallet().report(ORDER), /different heads/);
-  await assert.rejects(wallet().payAll([ORDER]), /different heads/);
+  const [{ status, final, message }] = await wallet().payAll([ORDER]);
+  assert.deepEqual([status, final], ["unknown", false]);
+  assert.match(message, /different heads/);
   assert.equal((await wallet({ head: HEAD }).pay(ORDER)).status, "saved");
   assert.equal((await (await nodes(context, ENDED, ENDED)).wallet.pay(ORDER)).status, "failed");
 });

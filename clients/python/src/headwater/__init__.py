@@ -8,22 +8,17 @@ from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unproven, Unre
 from .header import Header
 from .kept import keep
 from .keys import SecretKey
+from .orders import Order, Refused, Report
 from .proofs import Certificate, Manifest
 from .receipt import Receipt
-from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Status, Unspent
-from .service import (
-    Incoming,
-    Order,
-    Refused,
-    Report,
-    WalletService,
-    verify_webhook,
-    verify_webhook_batch,
-)
+from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Unspent
+from .service import Incoming, WalletService, verify_webhook, verify_webhook_batch
+from .status import Status
 from .trades import Ask, Decision, Sum, Terms
 from .transfer import Body, Link, Offer, Offered, Output, Price, Rekey, Transfer, check_links
 from .units import Unit
 from .wallet import Wallet
+from .wallet_status import WalletStatus
 
 __all__ = [
     "Account",
@@ -75,6 +70,7 @@ __all__ = [
     "Unspent",
     "Wallet",
     "WalletService",
+    "WalletStatus",
     "check_links",
     "keep",
     "verify_webhook",

@@ -14,17 +14,10 @@ from pydantic import ValidationError
 from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
 from .nodes import Nodes, Request
-from .replies import Answer, ErrorBody
+from .replies import Answer, ErrorBody, Problem
 
 _Reply = TypeVar("_Reply", bound=Model)
-# This library sends only what it can decode, so a node that cannot is older than those bytes.
-_UPGRADING = Answer(
-    outcome="refused",
-    final=False,
-    code="upgrading",
-    can_retry=True,
-    message="the node cannot read this transfer until it is upgraded; send it again later",
-)
+Query = dict[str, str | int | None]
 
 
 class Connected:
@@ -71,7 +64,11 @@ def call(
     """
     if wait_ms is not None:
         wait_ms = int(max(0, min(wait_ms, (deadline - time.monotonic()) * 1000)))
-    given = {k: v for k, v in {**(query or {}), "wait_ms": wait_ms}.items() if v is not None}
+    given = {
+        name: str(it).lower() if isinstance(it, bool) else it
+        for name, it in {**(query or {}), "wait_ms": wait_ms}.items()
+        if it is not None
+    }
     headers = {} if body is None else {"Content-Type": "application/octet-stream"}
     headers |= {"Headwater-Head": head} if head else {}
     headers |= {} if as_of is None else {"Headwater-As-Of": str(as_of)}
@@ -91,7 +88,7 @@ class _LacksHistory(ApiError):
 
     def __init__(self, answer: Answer) -> None:
         code = "pruned" if answer.code == "history_gone" else "not_here_yet"
-        super().__init__(200, code, answer.message)
+        super().__init__(200, Problem(code=code, message=answer.message))
         self.answer = answer
 
 
@@ -109,7 +106,7 @@ def _read(
 ) -> _Reply:
     try:
         if status >= 300:
-            raise ApiError(status, **ErrorBody.model_validate_json(data).error.model_dump())
+            raise ApiError(status, ErrorBody.model_validate_json(data).error)
         reply = model.model_validate_json(data)
     except ValidationError as error:
         message = f"the reply (HTTP {status}) is not Headwater's: check the URL"
@@ -118,8 +115,6 @@ def _read(
         raise Unreachable("the reply is to another request: check what stands before the server")
     if isinstance(reply, Answer) and reply.code in ("history_gone", "not_here_yet"):
         raise _LacksHistory(reply)
-    if isinstance(reply, Answer) and reply.code == "undecodable":
-        return cast(_Reply, _UPGRADING)
     return reply
 
 

@@ -1,14 +1,26 @@
 """One member's HTTP API."""
 
 import math
+import os
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from .accounts import AccountReceipt
 from .address import Address
-from .calls import Connected, advised_s, call, for_all_tries, leave_if_stuck, pauses_s, segment
-from .errors import HeadwaterError, Unreachable
+from .calls import (
+    Connected,
+    Query,
+    advised_s,
+    call,
+    for_all_tries,
+    leave_if_stuck,
+    pauses_s,
+    segment,
+)
+from .errors import HeadwaterError, Unproven, Unreachable
+from .header import Header
+from .outcomes import Evidence
 from .proofs import Manifest
 from .receipt import Receipt
 from .replies import (
@@ -24,11 +36,13 @@ from .replies import (
     Progress,
     SavedBalance,
     SavedLink,
-    Status,
     Unspent,
 )
+from .status import Status
 from .transfer import Transfer
+from .trust import Trust
 
+DELIVERY_S = 60
 _PAGE_ITEMS = 1000
 _NAMED_ORIGINS = 64
 _LONG_POLL_MS = 10_000
@@ -72,7 +86,28 @@ class Client(Connected):
     """Safe to share between threads. `timeout_s` is on top of any wait that a call asks for.
 
     `url` may be several, in a list or with commas between them: nodes that all know the token.
+
+    A final answer is given only with proof, which is checked against your own copy of the
+    `manifest`. By default that is the file in HEADWATER_MANIFEST. Once the head has ended, some
+    proofs also need the header that it `settled` on. With `own_member`, its word is enough.
     """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+        manifest: Manifest | None = None,
+        settled: Header | None = None,
+        own_member: bool = False,
+    ) -> None:
+        super().__init__(url, token, ca_file=ca_file, timeout_s=timeout_s)
+        if not isinstance(manifest, Manifest | None) or not isinstance(own_member, bool):
+            raise TypeError("`manifest` is a Manifest, and `own_member` is True or False")
+        self._trust = Trust(self._nodes, manifest, settled, own_member)
+        self._timeout_s = timeout_s
 
     def status(self) -> Status:
         return call(self._nodes, Status, "/v1/status")
@@ -84,13 +119,13 @@ class Client(Connected):
     def balance(self, address: str, *, asset: int = 0, sub_accounts: bool = False) -> Balance:
         """With `sub_accounts`, theirs counts too."""
         path = f"/v1/addresses/{Address(address)}/balance"
-        return call(self._nodes, Balance, path, _asking(asset, sub_accounts=sub_accounts))
+        return call(self._nodes, Balance, path, {"asset": asset, "sub_accounts": sub_accounts})
 
     def saved_balance(
         self, address: str, *, asset: int = 0, sub_accounts: bool = False
     ) -> SavedBalance:
         """In this member's last saved snapshot. It works while another firm is down."""
-        query = _asking(asset, sub_accounts=sub_accounts, last_saved=True)
+        query = {"asset": asset, "sub_accounts": sub_accounts, "last_saved": True}
         return call(self._nodes, SavedBalance, f"/v1/addresses/{Address(address)}/balance", query)
 
     def account(self, address: str) -> AccountReceipt:
@@ -116,32 +151,37 @@ class Client(Connected):
     def owner_balance(self, owner: str, *, asset: int = 0) -> OwnerBalance:
         """All that this public key would be paid if the head ended."""
         return call(
-            self._nodes, OwnerBalance, f"/v1/owners/{segment(owner)}/balance", _asking(asset)
+            self._nodes, OwnerBalance, f"/v1/owners/{segment(owner)}/balance", {"asset": asset}
         )
 
     def offers(self, address: str, *, sub_accounts: bool = False) -> Iterator[OpenOffer]:
         """The open offers that it has made or can take, in every asset, oldest first."""
-        path, query = (
-            f"/v1/addresses/{Address(address)}/offers",
-            _asking(0, sub_accounts=sub_accounts),
-        )
+        after = None
         while True:
-            page = call(self._nodes, OpenOffers, path, {**query, "limit": _PAGE_ITEMS})
+            page = self.offers_page(address, after, sub_accounts=sub_accounts)
             yield from page.offers
-            if page.next is None:
+            if (after := page.next) is None:
                 return
-            query["after"] = page.next
+
+    def offers_page(
+        self, address: str, after: str | None = None, *, sub_accounts: bool = False
+    ) -> OpenOffers:
+        """One page of `offers`. After the settlement, it has those that were `returned`."""
+        query: Query = {"after": after, "limit": _PAGE_ITEMS, "sub_accounts": sub_accounts}
+        return call(self._nodes, OpenOffers, f"/v1/addresses/{Address(address)}/offers", query)
 
     def entries(self, address: str, *, asset: int = 0) -> Iterator[Unspent]:
         """Oldest first. Each page that this reads is true of its own snapshot."""
-        path, after = f"/v1/addresses/{Address(address)}/entries", None
+        after = None
         while True:
-            page = call(
-                self._nodes, Entries, path, {"after": after, "limit": _PAGE_ITEMS, **_asking(asset)}
-            )
+            page = self.entries_page(address, after, asset=asset)
             yield from page.entries
             if (after := page.next) is None:
                 return
+
+    def entries_page(self, address: str, after: str | None = None, *, asset: int = 0) -> Entries:
+        query: Query = {"after": after, "limit": _PAGE_ITEMS, "asset": asset}
+        return call(self._nodes, Entries, f"/v1/addresses/{Address(address)}/entries", query)
 
     def origins(self, address: str, entries: Sequence[str]) -> Iterator[bytes]:
         """The encoded bodies that made these entries, as far as the member still has them."""
@@ -156,14 +196,17 @@ class Client(Connected):
                 before = page.before
 
     def lookup(self, transfer_id: str) -> Answer:
-        return call(
+        """A final answer with no proof is `unknown`. An id alone proves no rejection."""
+        answer = call(
             self._nodes,
             Answer,
             f"/v1/transfers/{segment(transfer_id)}",
             is_for_it=lambda it: it.id in (None, transfer_id.lower()),
         )
+        return self._if_proven(answer, transfer_id.lower())
 
     def receipt(self, transfer_id: str) -> Receipt:
+        """It shows nothing until you `verify` it."""
         return call(
             self._nodes,
             Receipt,
@@ -172,15 +215,50 @@ class Client(Connected):
         )
 
     def deposit(self, deposit_id: str) -> Progress:
+        """Only at your own member."""
+        self._trust.require_own_member("a deposit's progress")
         return call(self._nodes, Progress, f"/v1/deposits/{segment(deposit_id)}")
 
     def withdrawal(self, number: int) -> Progress:
+        """Only at your own member."""
+        self._trust.require_own_member("a withdrawal's progress")
         return call(self._nodes, Progress, f"/v1/withdrawals/{number:d}")
 
     def submit(self, transfer: Transfer, wait_ms: int = _LONG_POLL_MS) -> Answer:
         """Sends it once. An error from this does not mean that it failed: prefer `deliver`."""
         misses: list[HeadwaterError] = []
-        return for_all_tries(self._submit(transfer, wait_ms, math.inf, misses), misses)
+        answer = for_all_tries(self._submit(transfer, wait_ms, math.inf, misses), misses)
+        return self._if_proven(answer, transfer.id, transfer)
+
+    def _if_proven(
+        self, answer: Answer, transfer_id: str, transfer: Transfer | None = None
+    ) -> Answer:
+        try:
+            self._prove(answer, transfer_id, transfer, time.monotonic() + self._timeout_s)
+        except Unproven as error:
+            return Answer(
+                id=transfer_id, outcome="unknown", final=False, code="unproven", message=str(error)
+            )
+        return answer
+
+    def _prove(
+        self, answer: Answer, transfer_id: str, transfer: Transfer | None, deadline: float
+    ) -> None:
+        if self._trust.is_own_member or not answer.final:
+            return
+        head, body = (transfer.head, transfer.body) if transfer else (None, None)
+        evidence = None
+        try:
+            evidence = Evidence(self._nodes, self._trust, head, deadline)
+            evidence.prove(answer, transfer_id, body)
+        # A made-up proof can fail in an encoder too.
+        except Exception as cause:
+            said = answer.outcome + (f" ({answer.code})" if answer.code else "")
+            error = Unproven(f"the member says {said}, which is not proven: {cause}")
+            # Another node may do better, but none makes up for a missing manifest.
+            may_differ = evidence is not None and self._nodes.are_several
+            error.is_transient = may_differ or getattr(cause, "is_transient", False)
+            raise error from cause
 
     def _submit(
         self, transfer: Transfer, wait_ms: int, deadline: float, misses: list[HeadwaterError]
@@ -197,11 +275,18 @@ class Client(Connected):
             is_for_it=lambda it: it.id in (None, transfer.id),
         )
 
-    def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
-        """Sends the same bytes until the answer is final, retrying cannot help, or time is up.
+    def deliver(
+        self, transfer: Transfer, timeout_s: float = DELIVERY_S
+    ) -> Saved | Rejected | Undecided:
+        """Sends the same bytes until an outcome is proven, retrying cannot help, or time is up.
 
         No fault of the network or the member raises. It is safe to repeat, at any member.
         """
+        return self._deliver(transfer, timeout_s, needs_proof=True)
+
+    def _deliver(
+        self, transfer: Transfer, timeout_s: float, *, needs_proof: bool
+    ) -> Saved | Rejected | Undecided:
         deadline, pauses, transfer_id = time.monotonic() + timeout_s, pauses_s(), transfer.id
         wait_ms = first_wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
@@ -211,6 +296,8 @@ class Client(Connected):
             misses: list[HeadwaterError] = []
             try:
                 last = self._submit(transfer, wait_ms, deadline, misses)
+                if needs_proof:
+                    self._prove(last, transfer_id, transfer, deadline)
             except HeadwaterError as error:
                 last, can_retry = error, error.is_transient
             else:
@@ -253,13 +340,17 @@ class Client(Connected):
         """One page of the feed. `cursor` may also be "now", or None for the head's start.
 
         With `sub_accounts`, the feed covers the account's sub-accounts too. It has one `asset`, or
-        all for None, and lists `offers` only if asked.
+        all for None, and lists `offers` only if asked. Only your own member is believed.
         """
+        self._trust.require_own_member("a member's feed")
         path = f"/v1/addresses/{Address(address)}/payments"
-        query = {
+        query: Query = {
             "from": cursor,
             "limit": limit,
-            **_asking(asset, sub_accounts=sub_accounts, offers=offers),
+            "asset": asset,
+            "all_assets": asset is None,
+            "sub_accounts": sub_accounts,
+            "offers": offers,
         }
         page = call(self._nodes, Payments, path, query, wait_ms=wait_ms)
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
@@ -300,9 +391,3 @@ class Client(Connected):
             else:
                 cursor, pauses, wait_ms = page.next, pauses_s(), poll_ms
                 yield page
-
-
-def _asking(asset: int | None, **flags: bool) -> dict[str, str | int | None]:
-    """Leaves out the defaults, which a node before 0.8.0 would refuse."""
-    flags["all_assets"] = asset is None
-    return {"asset": asset or None, **{name: "true" for name, is_set in flags.items() if is_set}}

@@ -5,6 +5,8 @@ from typing import Literal
 from pydantic import AwareDatetime
 
 from .model import Amount, Hex32, Model, VouchedAddress
+from .trades import Sum
+from .units import Unit
 
 Scope = Literal["read", "pay"]
 
@@ -16,7 +18,9 @@ class SubAccount(Model):
     sub: int
     address: VouchedAddress
     available: Amount | None = None
-    """Only where it is looked up or listed, and a member has answered."""
+    """Of the coin. Only where it is looked up or listed, and a member has answered."""
+    assets: tuple[Sum, ...] | None = None
+    """The same for each other asset."""
     token_scope: Scope | None
     id_prefix: str
 
@@ -41,12 +45,11 @@ class SubAccountToken(Model):
     token: str
     scope: Scope
     id_prefix: str
-    account: str | None = None
-    sub: int | None = None
-    """A wallet before 0.9.0 names neither."""
+    account: str
+    sub: int
 
     def is_of(self, account: str | None, sub: int) -> bool:
-        return self.sub is None or (self.sub == sub and account in (None, self.account))
+        return self.sub == sub and account in (None, self.account)
 
 
 class StatementLine(Model):
@@ -61,7 +64,7 @@ class StatementLine(Model):
     time: AwareDatetime
 
 
-class StatementPage(Model):
+class StatementPage(Unit):
     """Balances are None in a statement that does not begin at the head's start."""
 
     lines: tuple[StatementLine, ...]

@@ -1,6 +1,9 @@
 """What can go wrong. None of these ever means that a submitted transfer failed."""
 
-from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .replies import Problem
 
 
 class HeadwaterError(Exception):
@@ -8,6 +11,8 @@ class HeadwaterError(Exception):
 
     is_transient = False
     """Whether the same request may work later."""
+    done = 0
+    """For a call that opens sub-accounts: how many of them, from the first, are open."""
 
 
 class Invalid(HeadwaterError, ValueError):
@@ -28,14 +33,7 @@ class TooLittle(HeadwaterError):
 
 
 class Unproven(HeadwaterError):
-    """Too few of the listed entries are shown to be the address's. Nobody was paid."""
-
-    def __init__(self, address: str) -> None:
-        super().__init__(
-            f"the member has not shown that the entries it lists are at {address}: its history or "
-            "its main ledger is away, it is older than release 0.9.0, or it lies. "
-            "Use another, or own_member=True if it is your own"
-        )
+    """The member has not proven what it says. That may be true all the same."""
 
 
 class Unreachable(HeadwaterError):
@@ -45,25 +43,19 @@ class Unreachable(HeadwaterError):
 
 
 class ApiError(HeadwaterError):
-    """The member's error reply. `code` is stable."""
+    """The server's error reply. `code` is stable, and `problem` is the whole reply."""
 
-    def __init__(
-        self,
-        status: int,
-        code: str,
-        message: str,
-        waiting_for: Sequence[int] = (),
-        history_from: int | None = None,
-        head: str | None = None,
-        resume_from: str | None = None,
-    ) -> None:
-        super().__init__(f"{code}: {message}")
-        self.status = status
-        self.code = code
-        self.waiting_for = list(waiting_for)
-        self.history_from = history_from
-        self.head = head
-        self.resume_from = resume_from
+    def __init__(self, status: int, problem: "Problem") -> None:
+        super().__init__(f"{problem.code}: {problem.message}")
+        self.status, self.problem, self.code = status, problem, problem.code
+        self.waiting_for = list(problem.waiting_for)
+        self.history_from = problem.history_from
+        self.history_from_ms = problem.history_from_ms
+        self.head = problem.head
+        self.answer = problem.answer
+        self.index = problem.index
+        self.short = problem.short
+        self.resume_from = problem.resume_from
         """For a feed that cannot go on from the cursor given: one that it can go on from."""
         self.is_transient = status in (408, 429, 502, 503)
 

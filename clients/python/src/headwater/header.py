@@ -1,5 +1,6 @@
 """Snapshot headers of every version, and their hashes."""
 
+from collections.abc import Sequence
 from typing import Literal, Self
 
 from pydantic import model_validator
@@ -144,6 +145,18 @@ class Header(SparseModel):
         fields |= {"accounts": self.accounts_digest, "changing": self.changing is not None}
         fields["landmarks"] = landmarks_hash(self.landmarks or ())
         return PublicHeader(**fields, totals_root=self._totals_root(), hidden=hidden).hash
+
+    def has_applied(self, ids: Sequence[str]) -> bool:
+        """Whether its snapshot applied just the transfers with these ids, in this order."""
+        if self.version > 1:
+            # Nothing else needs this extension, so most programs never load it.
+            from blake3 import blake3
+
+            salts = blake3(key=bytes.fromhex(self.inputs)).digest(32 * len(ids))
+            ids = [
+                merkle.parent(salts[32 * at : 32 * at + 32].hex(), it) for at, it in enumerate(ids)
+            ]
+        return len(ids) == self.transfer_count and merkle.root(ids) == self.transfers_root
 
     def _totals_root(self) -> str:
         rows = [

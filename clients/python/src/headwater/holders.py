@@ -1,4 +1,4 @@
-"""Whether a wallet may hold a whole batch. A refusal speaks only for the try that gets it."""
+"""Whether a wallet may hold a batch. A refusal speaks only for the try that gets it."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -21,7 +21,7 @@ class Holders:
     """Of the tries of one call."""
 
     def __init__(self) -> None:
-        self._is_in_doubt = False
+        self.is_in_doubt = False
 
     @contextmanager
     def noting(self) -> Iterator[list[HeadwaterError]]:
@@ -31,8 +31,8 @@ class Holders:
             yield misses
         except HeadwaterError as error:
             # A try with no reply may still be on its way, so no later refusal ends the doubt.
-            self._is_in_doubt |= any(map(_may_be_taken, misses))
-            if is_uncovered(error) and self._is_in_doubt:
+            self.is_in_doubt |= any(map(_may_be_taken, misses))
+            if is_uncovered(error) and self.is_in_doubt:
                 raise Unreachable(_IN_DOUBT) from error
             raise
 

@@ -22,7 +22,7 @@ _FIRST_PATIENCE_S = 0.25
 # A try that is given up must send all its bytes again, so a long request gets time for them.
 _SLOW_BYTES_PER_S = 125_000
 # Lets an answer arrive that a node gives at the caller's deadline.
-_GRACE_S = 1
+GRACE_S = 1
 # Once one node lacks some history, a slow one gets this long. It may be asking its object store.
 _HISTORY_PATIENCE_S = 6
 # The longest honest reply, a page of a feed, is under a third of this.
@@ -131,7 +131,7 @@ class Nodes:
         order = [(first + step) % count for step in range(count)]
         sending_s = len(request.body or b"") / _SLOW_BYTES_PER_S
         patience_s = _FIRST_PATIENCE_S + sending_s if self.are_several else self._timeout_s
-        deadline = max(request.deadline, began) + _GRACE_S
+        deadline = max(request.deadline, began) + GRACE_S
         late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         failure: HeadwaterError = late
         while True:

@@ -4,6 +4,7 @@ from .calls import call, segment
 from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
 from .nodes import Nodes
+from .replies import Problem
 
 _PARTNER_WAIT_MS = 2000
 # A wallet gives these before it looks at the head.
@@ -30,7 +31,9 @@ class OneHead:
             except HeadwaterError as error:
                 if isinstance(error, ApiError) and error.head:
                     message = f"the wallets are in different heads, and {advice}"
-                    raise ApiError(error.status, error.code, message) from error
+                    raise ApiError(
+                        error.status, Problem(code=error.code, message=message)
+                    ) from error
                 is_silent = not isinstance(error, ApiError) or error.code in _EARLY_CODES
                 if has_settled and is_silent:
                     message = f"the head has settled, a wallet does not answer, and {advice}"

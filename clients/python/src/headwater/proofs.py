@@ -110,6 +110,11 @@ class Manifest(Model):
         require(is_ours, "OtherHead", "the certificate is from another head, or a later manifest")
         return editions[hashes.index(own) :]
 
+    def through(self, edition: int) -> "Manifest":
+        """That edition, with those before it."""
+        editions = (*self.earlier, self)
+        return editions[edition].model_copy(update={"earlier": editions[:edition]})
+
     def speaks_for(self, later: "Manifest") -> bool:
         """Whether all members of `later` sign under this manifest too, with the same head keys."""
         return {it.keys.head for it in later.members} <= {it.keys.head for it in self.members}

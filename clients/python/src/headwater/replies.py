@@ -1,8 +1,8 @@
 """What a member answers. docs/openapi.yaml describes each field."""
 
-from typing import Literal
+from typing import Literal, Self
 
-from pydantic import Field
+from pydantic import Field, model_validator
 
 from .model import U32, U64, AddressField, Amount, Hex32, Model, Reference, Total
 from .transfer import Body, Offer, Output
@@ -22,14 +22,37 @@ class Answer(Model):
     retry_after_ms: U32 | None = None
     spent_by: Hex32 | None = None
 
+    @model_validator(mode="after")
+    def _is_final_by_its_outcome(self) -> Self:
+        # Callers go by either field, so neither may be final unless the answer gets checked.
+        if self.final != (self.outcome in ("saved", "rejected")):
+            raise ValueError("`final` does not fit `outcome`")
+        return self
+
+
+class Shortfall(Model):
+    """What an account or a sub-account lacks for its part of a whole batch."""
+
+    account: str
+    sub: int | None = None
+    unit: Unit = Unit()
+    has: Total
+    needs: Total
+
 
 class Problem(Model):
     code: str
     message: str
     waiting_for: tuple[int, ...] = ()
     history_from: int | None = None
+    history_from_ms: int | None = None
     head: Hex32 | None = None
+    answer: Answer | None = None
+    """The member's word, with no proof."""
     resume_from: str | None = None
+    index: int | None = None
+    """The place of the order that it is about, in the caller's list."""
+    short: tuple[Shortfall, ...] = ()
 
 
 class ErrorBody(Model):
@@ -38,6 +61,7 @@ class ErrorBody(Model):
 
 class Balance(Unit):
     snapshot: int
+    address: AddressField
     amount: Amount
     entries: int
     returned: Amount | None = None
@@ -52,6 +76,7 @@ class SavedBalance(Unit):
 
 class OwnerBalance(Unit):
     snapshot: int
+    owner: Hex32
     amount: Amount
 
 
@@ -81,7 +106,11 @@ class OpenOffer(Unit):
 
 
 class OpenOffers(Model):
+    snapshot: int
     offers: tuple[OpenOffer, ...]
+    returned: tuple[OpenOffer, ...] = ()
+    """Once the head has settled none is open, and these went back to their makers."""
+    returned_ms: int | None = None
     next: str | None
 
 
@@ -98,6 +127,7 @@ class Payment(Unit):
         "deposit", "received", "change", "spent", "withdrawal", "offered", "offer_ended", "returned"
     ]
     number: int | None = None
+    place: int | None = None
     entry: Hex32 | None = None
     reference: Reference = b""
     payers: tuple[AddressField, ...] = Field(default=(), alias="from")
@@ -136,43 +166,7 @@ class Progress(Model):
     final: bool
     stage: Literal["not_on_ledger", "locked", "absorbed", "credited", "refunded"] | None = None
     paid: bool | None = None
-
-
-class LedgerStatus(Model):
-    height: int
-    final_height: int
-    block_ms: int
-    lag_ms: int
-    fuel: Amount
-    has_dispute_reserve: bool
-    needs_fuel: bool
-    deposits_waiting: Total
-    deposits_uncredited: int
-    window_blocks_left: int | None
-    closes_in_blocks: int | None
-
-
-class AssetStatus(Unit):
-    exit_amount: Amount
-    withdrawals_in_transit: Total
-    deposits_waiting: Total
-
-
-class Status(Model):
-    head: Hex32
-    member: int
-    members: int
-    condition: Literal["recovering", "opening", "saving", "stalled", "halted", "closing", "settled"]
-    halted: str | None
-    obstacle: str | None
-    waiting_for: tuple[int, ...]
-    unreachable: tuple[int, ...]
-    stall_ms: int
-    saved: int
-    history_from: int
-    snapshot_height: int
-    ledger: LedgerStatus | None
-    exit_amount: Amount
-    withdrawals_in_transit: Total
-    assets: tuple[AssetStatus, ...] = ()
-    version: str
+    id: Hex32 | None = None
+    deadline: int | None = None
+    number: int | None = None
+    entry: Hex32 | None = None

@@ -6,96 +6,31 @@ import json
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Literal, TypeVar
 
-from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
+from pydantic import AwareDatetime, Field, TypeAdapter
 
-from .calls import Connected, call, leave_if_stuck, pauses_s, segment
+from .batches import Rows
+from .calls import Connected, Query, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
-from .errors import HeadwaterError, require
+from .errors import ApiError, HeadwaterError, Invalid, require
 from .holders import Holders, is_uncovered
-from .model import U32, U64, Amount, Hex32, Model, SparseModel, VouchedAddress
-from .nodes import Nodes
+from .model import Amount, Hex32, Model, VouchedAddress
+from .nodes import GRACE_S, Nodes
 from .one_head import OneHead
-from .replies import Problem
-from .trades import Ask, Balances, Decision, Offers, Sum, Terms
+from .orders import Order, Refused, Report, Reports
+from .trades import Balances, Decision, Offers, Sum, Terms
 from .units import Unit
+from .wallet_status import WalletStatus
 
 _PAGE_ITEMS = 1000
-_BATCH_ORDERS = 1000
 _BATCH_SUB_ACCOUNTS = 10_000
 _WAIT_MS = 2000
 _WEBHOOK_TOLERANCE_S = 300
-_PASSING_CODES = ("busy", "not_ready", "rate_limited")
 
 _Changed = TypeVar("_Changed")
-
-
-class Order(SparseModel):
-    """Keep `created_at` with the order, as every resend must have the same."""
-
-    model_config = ConfigDict(extra="forbid")
-
-    id: str
-    amount: Amount
-    asset: str | None = None
-    """Its code. With none, the coin."""
-    to: str | None = None
-    reference: str | None = None
-    account: str | None = None
-    sub: U32 | None = None
-    """Pays from that sub-account."""
-    created_at: AwareDatetime | None = None
-    valid_until: U64 | None = None
-    """A height of the main ledger. If it passes first, the order fails with `expired`."""
-    price: Ask | None = None
-    until: U64 | None = None
-    """For an offer or a reservation: the last height at which `to` can take it."""
-    bulk: bool | None = None
-    """For a withdrawal: it may share a list with others."""
-    kind: str | None = None
-    """In a batch, unless it is a payment. For example, `withdrawal`."""
-
-
-class Payout(Model):
-    """A saved withdrawal on the main ledger."""
-
-    final: bool
-    number: int | None = None
-    place: int | None = None
-    """In its list, if it is in one."""
-    entry: Hex32 | None = None
-
-
-class Report(Model):
-    """Until it is `final`, send the same order again, and never pay another way."""
-
-    id: str | None = None
-    head: Hex32 | None = None
-    earlier_head: Hex32 | None = None
-    status: Literal["pending", "saved", "cancelled", "failed", "stopped"]
-    final: bool
-    message: str
-    payer: VouchedAddress | None = Field(default=None, alias="from")
-    sub: int | None = None
-    to: VouchedAddress | None = None
-    amount: Amount | None = None
-    unit: Unit = Unit()
-    reference: str | None = None
-    transfer: Hex32 | None = None
-    snapshot: int | None = None
-    payout: Payout | None = None
-    offer: Terms | None = None
-    code: str | None = None
-    other_payments: list[Hex32] = Field(default_factory=list)
-
-
-class Refused(Model):
-    """The error that one order of a batch would have raised alone."""
-
-    id: str
-    error: Problem
 
 
 class Incoming(Unit):
@@ -113,6 +48,8 @@ class Incoming(Unit):
     returned: Amount | None = None
     payers: tuple[VouchedAddress, ...] = Field(alias="from")
     reference: str | None
+    """None if it is empty or is not text."""
+    reference_hex: str
     transfer: Hex32
     snapshot: int
     time: AwareDatetime
@@ -124,20 +61,6 @@ class IncomingPage(Model):
     next: str
     caught_up: bool
     left_out: tuple[VouchedAddress, ...] = ()
-
-
-class _Reports(Model):
-    payments: tuple[Report, ...]
-    next: str
-    caught_up: bool
-
-
-class _Batch(SparseModel):
-    payments: tuple[Order, ...]
-    whole: Literal[True] | None
-
-    def is_answered_by(self, reply: "_BatchReport") -> bool:
-        return [it.id for it in reply.payments] == [it.id for it in self.payments]
 
 
 class _BookStatus(Model):
@@ -233,7 +156,7 @@ class WalletService(Connected):
         self, *, account: str | None = None, sub: int | Literal["all"] | None = None
     ) -> Iterator[Terms]:
         """The open offers and reservations that the address has made or can take."""
-        query: dict[str, str | int | None] = {"account": account, "sub": sub, "limit": _PAGE_ITEMS}
+        query: Query = {"account": account, "sub": sub, "limit": _PAGE_ITEMS}
         while True:
             page = call(self._nodes, Offers, "/v1/offers", query, head=self._head)
             yield from page.offers
@@ -243,7 +166,7 @@ class WalletService(Connected):
 
     def balances(self, *, account: str | None = None, sub: int | None = None) -> dict[str, Sum]:
         """By code, without what is offered or reserved."""
-        query: dict[str, str | int | None] = {"account": account, "sub": sub}
+        query: Query = {"account": account, "sub": sub}
         reply = call(self._nodes, Balances, "/v1/balances", query, head=self._head)
         return {it.code: it for it in reply.balances}
 
@@ -266,45 +189,61 @@ class WalletService(Connected):
     def pay_all(
         self, orders: Sequence[Order], timeout_s: float = 600, *, whole: bool = False
     ) -> list[Report | Refused]:
-        """As `pay`, in batches. The results are in the same order.
+        """As `pay`, in batches. There is one result for each order, in the same order.
 
-        With `whole` they go as one batch, of which the wallet takes all or none. It raises
-        `insufficient_funds` if the account cannot cover them, and no wallet may have taken a try of
-        this call.
+        It raises only if it has done nothing. If it is cut short, an order of which it has no
+        report is `unknown`.
+
+        With `whole` they go as one batch, of which the wallet takes all or none. It then raises if
+        it has no reports, and with `insufficient_funds` only if no wallet may have taken a try.
         """
-        require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
-        results: dict[str | None, Report | Refused] = {}
-        within = OneHead(self._nodes, self._head)
-        holders = Holders()
+        rows, within, holders = Rows(orders), OneHead(self._nodes, self._head), Holders()
+        cause: HeadwaterError | None = None
 
-        def send(batch: _Batch, deadline: float) -> _BatchReport:
+        def send(batch: list[int], deadline: float) -> None:
             with holders.noting() as misses:
-                return call(
+                reply = call(
                     self._nodes,
                     _BatchReport,
                     "/v1/batches",
                     wait_ms=_WAIT_MS,
-                    body=batch.model_dump_json().encode(),
-                    is_for_it=batch.is_answered_by,
+                    body=rows.request_for(batch, whole),
+                    is_for_it=lambda it: rows.are_answered_by(batch, it.payments),
                     head=within.head,
                     deadline=deadline,
                     misses=misses,
                 )
+            holders.is_in_doubt = True
+            # What is paid is noted first, as a doubt about an unpaid id holds for no other.
+            results = zip(batch, reply.payments, strict=True)
+            for row, result in sorted(results, key=lambda it: _is_unpaid(it[1])):
+                if isinstance(result, Report):
+                    _note(within, result, deadline)
+                rows.note(row, result)
 
         def send_open(deadline: float) -> bool:
-            left = [order for order in orders if whole or not _is_over(results.get(order.id))]
-            size = max(len(left), 1) if whole else _BATCH_ORDERS
-            for at in range(0, len(left), size):
-                batch = _Batch(payments=tuple(left[at : at + size]), whole=whole or None)
-                reply = send(batch, deadline)
-                for result in reply.payments:
-                    if isinstance(result, Report):
-                        _note(within, result, deadline)
-                results.update((result.id, result) for result in reply.payments)
-            return all(map(_is_over, results.values()))
+            nonlocal cause
+            batches = deque(rows.open_batches(whole))
+            try:
+                while batches and time.monotonic() < deadline + GRACE_S:
+                    try:
+                        send(batch := batches.popleft(), deadline)
+                    except ApiError as error:
+                        if whole:
+                            raise
+                        batches.extendleft(reversed(rows.set_aside(batch, error)))
+            except HeadwaterError as error:
+                cause = error
+                raise
+            cause = None
+            return rows.have_ended
 
-        self._repeat(send_open, timeout_s)
-        return [results[order.id] for order in orders]
+        try:
+            self._repeat(send_open, timeout_s)
+        except HeadwaterError:
+            if not rows.has_results and (whole or not holders.is_in_doubt):
+                raise
+        return rows.results(cause)
 
     def payments(
         self, from_snapshot: int = 0, *, all_assets: bool = False, offers: bool = False
@@ -312,17 +251,25 @@ class WalletService(Connected):
         """The ids that have ended, oldest first."""
         cursor = str(from_snapshot)
         while True:
-            query: dict[str, str | int] = {
-                "from": cursor,
-                "limit": _PAGE_ITEMS,
-                **_lens(all_assets, offers),
-            }
-            page = call(self._nodes, _Reports, "/v1/payments", query, head=self._head)
+            page = self.payments_page(cursor, all_assets=all_assets, offers=offers)
             yield from page.payments
             if page.caught_up:
                 return
-            leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
             cursor = page.next
+
+    def payments_page(
+        self, cursor: str = "0", *, all_assets: bool = False, offers: bool = False
+    ) -> Reports:
+        """One page of `payments`. Its `next` goes on just after it."""
+        query: Query = {
+            "from": cursor,
+            "limit": _PAGE_ITEMS,
+            "all_assets": all_assets,
+            "offers": offers,
+        }
+        page = call(self._nodes, Reports, "/v1/payments", query, head=self._head)
+        leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
+        return page
 
     def incoming(
         self,
@@ -339,12 +286,13 @@ class WalletService(Connected):
         `sub` names one sub-account, or is "all" for the account together with all of them.
         Unless asked, it has only the coin, and no offers.
         """
-        query: dict[str, str | int | None] = {
+        query: Query = {
             "account": account,
             "sub": sub,
             "from": cursor,
             "limit": _PAGE_ITEMS,
-            **_lens(all_assets, offers),
+            "all_assets": all_assets,
+            "offers": offers,
         }
         page = call(
             self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms, head=self._head
@@ -361,7 +309,7 @@ class WalletService(Connected):
         asset: str | None = None,
     ) -> StatementPage:
         """One page of all that came in and went out. Go on from `next` until it is caught up."""
-        query: dict[str, str | int | None] = {
+        query: Query = {
             "account": account,
             "sub": sub,
             "from": cursor,
@@ -372,6 +320,10 @@ class WalletService(Connected):
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
         return page
 
+    def status(self) -> WalletStatus:
+        """With each account's addresses and balances."""
+        return call(self._nodes, WalletStatus, "/v1/status", head=self._head)
+
     def ledger_height(self) -> int | None:
         """From which to work out an order's `valid_until`. None until the wallet knows it."""
         return call(self._nodes, _Status, "/v1/status", head=self._head).ledger_height
@@ -379,10 +331,24 @@ class WalletService(Connected):
     def open_sub_accounts(
         self, subs: Sequence[int], *, account: str | None = None
     ) -> list[SubAccount]:
-        """You choose the numbers, from 1. Those that are open already stay as they are."""
+        """You choose the numbers, from 1. Those that are open already stay as they are.
+
+        An error's `done` says how many of them, from the first, it has opened.
+        """
+        for row, sub in enumerate(subs):
+            if not (type(sub) is int and 0 < sub < 2**32):
+                complaint = f"number {row} is not from 1 to 2^32 - 1, so none was opened: {sub!r}"
+                raise Invalid("Number", complaint)
         opened: list[SubAccount] = []
-        for at in range(0, len(subs), _BATCH_SUB_ACCOUNTS):
-            opened += self._open_sub_accounts(list(subs[at : at + _BATCH_SUB_ACCOUNTS]), account)
+        try:
+            for at in range(0, len(subs), _BATCH_SUB_ACCOUNTS):
+                some = list(subs[at : at + _BATCH_SUB_ACCOUNTS])
+                opened += self._open_sub_accounts(some, account)
+        except HeadwaterError as error:
+            if opened:
+                error.done = len(opened)
+                error.args = (f"the first {error.done} are open, and then: {error}",)
+            raise
         return opened
 
     def _open_sub_accounts(self, subs: list[int], account: str | None) -> Sequence[SubAccount]:
@@ -408,7 +374,7 @@ class WalletService(Connected):
 
     def sub_accounts(self, *, account: str | None = None) -> Iterator[SubAccount]:
         """The open ones, by number."""
-        query: dict[str, str | int | None] = {"account": account, "limit": _PAGE_ITEMS}
+        query: Query = {"account": account, "limit": _PAGE_ITEMS}
         while True:
             page = call(self._nodes, SubAccounts, "/v1/sub-accounts", query, head=self._head)
             yield from page.sub_accounts
@@ -526,12 +492,6 @@ def _require_signed(secret: str, headers: Mapping[str, str], body: bytes) -> Non
     require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
 
 
-def _lens(all_assets: bool, offers: bool) -> dict[str, str]:
-    return {
-        name: "true" for name, is_on in [("all_assets", all_assets), ("offers", offers)] if is_on
-    }
-
-
 def _encoded(**fields: object) -> bytes:
     return json.dumps({name: it for name, it in fields.items() if it is not None}).encode()
 
@@ -549,11 +509,9 @@ def _locate(order: Order | Decision | str) -> tuple[str, dict[str, str]]:
 
 def _note(within: OneHead, report: Report, deadline: float) -> None:
     within.head = within.head or report.head
-    if report.id and report.final and report.status != "saved":
+    if report.id and _is_unpaid(report):
         within.require_all_in_it(report.id, report.code == "head_settled", deadline)
 
 
-def _is_over(result: Report | Refused | None) -> bool:
-    if isinstance(result, Refused):
-        return result.error.code not in _PASSING_CODES
-    return result is not None and result.final
+def _is_unpaid(result: Report | Refused) -> bool:
+    return isinstance(result, Report) and result.final and result.status != "saved"

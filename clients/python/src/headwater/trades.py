@@ -2,7 +2,7 @@
 
 from pydantic import AwareDatetime, ConfigDict
 
-from .model import AddressField, Amount, Hex32, Model, SparseModel
+from .model import U64, AddressField, Amount, Hex32, Model, SparseModel
 from .units import Unit
 
 
@@ -43,6 +43,7 @@ class Decision(SparseModel):
     amount: Amount | None = None
     """Only for a capture of a part."""
     reference: str | None = None
+    valid_until: U64 | None = None
     created_at: AwareDatetime | None = None
 
 

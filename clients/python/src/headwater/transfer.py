@@ -34,6 +34,10 @@ MAX_TRANSFER_BYTES = 16_384
 MAX_NOTE_BYTES = 2048
 NO_LINK = "00" * 32
 """The `last` of a book that has no link yet."""
+MAX_BLOCKS_AHEAD = 2_000_000
+"""Over a year of blocks. A height that is further off is a time or a date."""
+# With no height to go by, only this tells a Unix time from one.
+_LEAST_UNIX_TIME = 10**9
 _DOMAIN = "headwater/transfer"
 _KEY_ENTRY_TAG, _TIP_TAG = 7, 8
 
@@ -86,6 +90,16 @@ class Output(Model):
     reference: Reference = b""
     to_main_ledger: bool = False
     offer: Offer | None = Field(default=None, exclude_if=lambda it: it is None)
+
+    def check_withdrawal(self) -> None:
+        if self.to_main_ledger:
+            complaint = "the main ledger has no sub-accounts"
+            require(not self.address.number, "WithdrawalToSubAccount", complaint)
+            complaint = (
+                "an address that names a head is watched only there: pay it in the head, or ask "
+                "the payee for a plain address to withdraw to"
+            )
+            require(self.address.head is None, "NamesHead", complaint)
 
 
 class Rekey(Model):
@@ -188,12 +202,26 @@ class Body(Model):
         return _id_of(self)
 
     def sign(self, *keys: SecretKey) -> "Transfer":
-        """Raises `Invalid` if no head would take the result."""
+        """Raises `Invalid` if no head would take the result, or a height cannot be meant."""
         digest = self.id
         witnesses = (Witness(key=key.public, signature=key.sign(_DOMAIN, digest)) for key in keys)
         transfer = Transfer(body=self, witnesses=tuple(witnesses))
         transfer._check_shape()
+        self._check_heights()
         return transfer
+
+    def _check_heights(self) -> None:
+        advice = "give a height of the main ledger, such as the status's `final_height` + 180"
+        # Whoever ends an offer must fit in with its maker's height, however wild that is.
+        if not (self.link and self.link.takes):
+            for name, height in ("valid_from", self.valid_from), ("valid_until", self.valid_until):
+                is_height = (height or 0) < _LEAST_UNIX_TIME
+                require(is_height, "Height", f"`{name}` is a time, {height}: {advice}")
+        first = self.valid_from or 0
+        last = first + MAX_BLOCKS_AHEAD if first else _LEAST_UNIX_TIME - 1
+        for until in (it.offer.until for it in self.outputs if it.offer):
+            complaint = f"an offer's `until` is from {first} to {last}, and not {until}: {advice}"
+            require(until is None or first <= until <= last, "Height", complaint)
 
     def check(self) -> None:
         inputs, outputs = self.inputs, self.outputs
@@ -204,9 +232,8 @@ class Body(Model):
         require(fits, "OutputCount", f"give 1 to {MAX_OUTPUTS} outputs")
         totals = Counter({0: self.fee})
         for output in outputs:
+            output.check_withdrawal()
             _plain_addresses(output.address)
-            is_payable = not (output.to_main_ledger and output.address.number)
-            require(is_payable, "WithdrawalToSubAccount", "the main ledger has no sub-accounts")
             require(output.amount > 0, "ZeroAmount", "each amount must be above 0")
             fits = len(output.reference) <= MAX_REFERENCE_BYTES
             require(fits, "LongReference", f"a reference has at most {MAX_REFERENCE_BYTES} bytes")

@@ -6,12 +6,12 @@ import time
 from collections.abc import Sequence
 
 from .address import Address
-from .client import Client, Rejected, Saved
+from .client import DELIVERY_S, Client, Rejected, Saved
 from .errors import ApiError, HeadwaterError, TooLittle, Unproven, require
 from .keys import SecretKey
 from .origins import entries_made
 from .replies import Unspent
-from .transfer import MAX_INPUTS, Body, Output, Transfer
+from .transfer import MAX_BLOCKS_AHEAD, MAX_INPUTS, Body, Output, Transfer
 
 VALID_BLOCKS = 180
 _NONCE_BYTES = 16
@@ -24,7 +24,8 @@ class Wallet:
 
     It reserves nothing: of two open payments that chose the same entry, one is rejected.
     One key signs for many addresses, so it spends an entry only once the member has shown what
-    made it. With `own_member`, the member's word is enough.
+    made it. `own_member` tells the client that its member's word is enough, and an `address` that
+    names a head tells it which head to ask for proofs of.
     """
 
     def __init__(
@@ -37,8 +38,12 @@ class Wallet:
         valid_blocks: int = VALID_BLOCKS,
         own_member: bool = False,
     ) -> None:
+        fits = type(valid_blocks) is int and 0 < valid_blocks <= MAX_BLOCKS_AHEAD
+        require(fits, "Height", f"valid_blocks is a count of blocks, from 1 to {MAX_BLOCKS_AHEAD}")
         self.address = Address.of(key.public) if address is None else Address(address)
-        self.asset, self._is_own_member = asset, own_member
+        self.asset, self._trust = asset, client._trust
+        self._trust.is_own_member |= own_member
+        self._trust.named_head = self._trust.named_head or self.address.head
         self._is_key_checked = key.public in (self.address.owner, self.address.account)
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
         self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
@@ -53,6 +58,8 @@ class Wallet:
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
         self._check_asset(outputs)
+        for output in outputs:
+            output.check_withdrawal()
         outputs = self._in_this_head(outputs)
         self._check_key()
         while True:
@@ -104,21 +111,25 @@ class Wallet:
 
     def _was_rekeyed(self, address: Address) -> bool:
         try:
-            record = self._client.account(address).account.record
+            shown = self._client.account(address)
         except ApiError as error:
             if error.code != "forbidden":
                 raise
             return False
-        return record is not None and record.rekeys > 0
+        if not (shown.account.record and shown.account.record.rekeys):
+            return False
+        if not self._trust.is_own_member:
+            self._trust.check(lambda manifest: shown.verify(manifest, address))
+        return True
 
     def _merge(self, coins: Sequence[Unspent], change: int = 0) -> str | None:
         """Saves all but `change` as one entry. None if another payment took one of the coins."""
         # The change goes first, so that the next payment takes that and not this one's entry.
         amounts = (change, sum(coin.amount for coin in coins) - change)
         outputs = [self._back(amount) for amount in amounts if amount]
-        # It pays only this address, so losing track of it costs nothing.
+        # It pays only this address, so neither a lie nor losing track of it costs anything.
         merge = self._sign([coin.id for coin in coins], outputs)
-        merged = self._client.deliver(merge)
+        merged = self._client._deliver(merge, DELIVERY_S, needs_proof=False)
         if isinstance(merged, Rejected) and merged.spent_by:
             return None
         if not isinstance(merged, Saved):
@@ -138,8 +149,12 @@ class Wallet:
                 if has >= needs:
                     break
         else:
-            raise (
-                TooLittle(self.address, listed, needs) if listed < needs else Unproven(self.address)
+            if listed < needs:
+                raise TooLittle(self.address, listed, needs)
+            raise Unproven(
+                f"the member has not shown that the entries it lists are at {self.address}, so "
+                "nobody was paid: its history or its main ledger is away, or it lies. Use "
+                "another, or own_member=True if it is your own"
             )
         coins.sort(key=lambda coin: coin.amount, reverse=True)
         while has - coins[-1].amount >= needs:
@@ -147,18 +162,13 @@ class Wallet:
         return coins
 
     def _proven(self, coins: list[Unspent]) -> list[Unspent]:
-        if self._is_own_member:
+        if self._trust.is_own_member:
             return coins
         made: dict[str, int] = {}
-        try:
-            for body in self._client.origins(self.address, [it.id for it in coins]):
-                made |= entries_made(body, self.address, self.asset)
-                if all(it.id in made for it in coins):
-                    break
-        except ApiError as error:
-            # A node before release 0.9.0 has no such route.
-            if error.code != "not_found":
-                raise
+        for body in self._client.origins(self.address, [it.id for it in coins]):
+            made |= entries_made(body, self.address, self.asset)
+            if all(it.id in made for it in coins):
+                break
         return [it for it in coins if made.get(it.id) == it.amount]
 
     def _sign(self, inputs: Sequence[str], outputs: Sequence[Output]) -> Transfer:

@@ -1,0 +1,41 @@
+// What a caller cannot have meant is refused before anything is signed for it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import * as hw from "headwater-client";
+
+import { serve } from "./shared.js";
+
+const [key, head, UNIX_TIME] = [hw.SecretKey.generate(), "02".repeat(32), 1_800_000_000n];
+const [own, other] = [hw.addressOf(key.public), hw.addressOf(hw.SecretKey.generate().public)];
+
+function reserve(until, heights) {
+  const offer = { taker: other, price: null, until };
+  const output = { amount: 1n, address: own, reference: Buffer.of(), to_main_ledger: false, offer };
+  const body = hw.linkBody({ book: own, from: own }, head, hw.NO_LINK, ["01".repeat(32)], [output]);
+  return hw.Transfer.sign({ ...body, ...heights }, key);
+}
+
+test("a time, a date or a count is no height", () => {
+  assert.throws(() => reserve(UNIX_TIME), /give a height/);
+  for (const until of [20270131n, 30n]) {
+    assert.throws(() => reserve(until, { valid_from: 500n }), /give a height/);
+  }
+  assert.ok(reserve(680n) && reserve(2_000_500n, { valid_from: 500n }));
+  assert.throws(() => reserve(680n, { valid_until: UNIX_TIME }), /`valid_until` is a time/);
+});
+
+test("a wallet asks nothing for a mistake", async (t) => {
+  const client = new hw.Client(await serve(t, () => undefined), "token");
+  for (const validBlocks of [0, 1.5, Number(UNIX_TIME)]) {
+    assert.throws(() => new hw.Wallet(client, key, { validBlocks }), /count of blocks/);
+  }
+  const address = hw.addressOf(key.public, undefined, head);
+  const preparing = new hw.Wallet(client, key).prepare({
+    amount: 1n,
+    address,
+    to_main_ledger: true,
+  });
+  await assert.rejects(preparing, /plain address/);
+});
