@@ -3,6 +3,15 @@
 use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 
+/// An order with this header counts as given at that reading of the node's [`Clock`].
+pub const GIVEN_HEADER: &str = "headwater-given";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    /// Unix time at the node.
+    pub now_ms: u64,
+}
+
 /// Naming the head shows that the caller means to end this one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -441,7 +441,8 @@ impl Client {
 
     /// It cannot be taken back, so several nodes may get it.
     async fn ending(&self, request: RequestBuilder) -> Result<Accepted, Error> {
-        let holders = crate::holders::Holders::of_an_ending();
+        let (request, holders) =
+            (self.dated(request).await, crate::holders::Holders::of_an_ending());
         Ok(self.nodes.order(request, from_json, &holders).await?.reply)
     }
 
@@ -463,7 +464,8 @@ impl Client {
     }
 
     pub async fn retire(&self, node: String) -> Result<Accepted, Error> {
-        self.json(self.post("/v1/group/retire").json(&headwater_api::Retirement { node })).await
+        let request = self.post("/v1/group/retire").json(&headwater_api::Retirement { node });
+        self.json(self.dated(request).await).await
     }
 
     /// For one that is not safe to repeat. A question finds the node to give it to.
@@ -471,7 +473,18 @@ impl Client {
         if self.nodes.has_choice().await {
             let _ = tokio::time::timeout(CHOICE_PATIENCE, self.status()).await;
         }
-        self.nodes.fetch_once(request, from_json).await
+        self.nodes.fetch_once(self.dated(request).await, from_json).await
+    }
+
+    /// With its date, an order that is held up on its way cannot undo a later one. It goes without
+    /// one if no node tells the time, as nothing may keep an operator from closing.
+    async fn dated(&self, order: RequestBuilder) -> RequestBuilder {
+        match tokio::time::timeout(CHOICE_PATIENCE, self.json(self.get("/v1/clock"))).await {
+            Ok(Ok(headwater_api::Clock { now_ms })) => {
+                order.header(headwater_api::GIVEN_HEADER, now_ms)
+            }
+            _ => order,
+        }
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {

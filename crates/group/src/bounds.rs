@@ -128,6 +128,7 @@ impl Bounded for Body {
             Self::Behind { target: Target { number, checkpoint }, .. } => {
                 [*number, checkpoint.number].is_in_bounds()
             }
+            Self::Clock { now_us, .. } => now_us.is_in_bounds(),
             // Their numbers are only compared, or are checked as a peer's or a client's would be.
             Self::Certificate(_)
             | Self::Knocked
@@ -135,6 +136,7 @@ impl Bounded for Body {
             | Self::Probe(_)
             | Self::Receiving
             | Self::Call { .. }
+            | Self::AskClock { .. }
             | Self::Recall { .. }
             | Self::Answers { .. }
             | Self::Reply { .. }

@@ -36,6 +36,7 @@ impl Callers {
                 Event::Submit { transfers, sender }
             }
             Calling::Request(ticket, request) => Event::Request { ticket: own(ticket), request },
+            Calling::Order(ticket, order) => Event::Order { ticket: own(ticket), order },
         }
     }
 
@@ -68,6 +69,11 @@ impl Callers {
 
     pub fn take(&mut self, own: Ticket) -> Option<(Origin, Ticket)> {
         self.open.remove(&own)
+    }
+
+    /// Forgets a call of this node's own, and returns the member's ticket for it.
+    pub fn take_back(&mut self, ticket: Ticket) -> Option<Ticket> {
+        self.open.extract_if(.., |_, caller| *caller == (None, ticket)).next().map(|it| it.0)
     }
 
     /// The member has changed its role, and dropped them.

@@ -9,12 +9,16 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Answer, Flaw, Refusal, Transfer};
-use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Sender, Ticket, Tuning};
+use headwater_head::{
+    Effect, Failure, LinkId, Order, ReadValue, Reply, Request, Sender, Ticket, Tuning,
+};
 use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::dispatch::Dispatch;
 use crate::gate::rests_on_state;
+use crate::interface::Body;
+use crate::orders::Waiting;
 use crate::recalls::Recalls;
 use crate::timing::{LAST_TRY_US, LONGEST_ALONE_US, WORKING_US};
 
@@ -45,11 +49,13 @@ pub(crate) enum Route {
 pub(crate) enum Calling {
     Submit { transfers: Vec<(Ticket, Bytes)>, sender: Sender },
     Request(Ticket, Request),
+    Order(Ticket, Order),
 }
 
 enum Open {
     Transfer { bytes: Bytes, sender: Sender, sends: u32, is_pending: bool },
     Request(Request),
+    Order(Box<Waiting>),
 }
 
 pub(crate) struct Calls {
@@ -63,8 +69,6 @@ pub(crate) struct Calls {
     open: BTreeMap<Ticket, Open>,
     open_bytes: usize,
     unsent: Vec<Ticket>,
-    /// How many leaders may have had each open order.
-    order_sends: BTreeMap<Ticket, u32>,
     /// The closes that this node's own member has been given besides, whatever the route.
     overdue_closes: BTreeSet<Ticket>,
     /// Refused, though an earlier leader may have put them in a round.
@@ -94,7 +98,6 @@ impl Calls {
             open: BTreeMap::new(),
             open_bytes: 0,
             unsent: Vec::new(),
-            order_sends: BTreeMap::new(),
             overdue_closes: BTreeSet::new(),
             retries: Vec::new(),
             retry_at_us: 0,
@@ -140,10 +143,29 @@ impl Calls {
         tell(refused, out);
     }
 
-    pub fn request(&mut self, ticket: Ticket, request: Request, out: &Dispatch) {
-        if request.is_close() && !mutant("close-without-deadline") {
+    pub fn order(&mut self, ticket: Ticket, order: Order, out: &Dispatch) {
+        if order.request.is_close() && !mutant("close-without-deadline") {
             self.close_deadlines.add(ticket, self.deadline_us(out));
         }
+        self.open.insert(ticket, Open::Order(Box::new(Waiting::new(order))));
+        self.unsent.push(ticket);
+    }
+
+    /// The leader on that route has told the time, so the order can go there.
+    pub fn on_clock(&mut self, from: Route, ticket: Ticket, leaders_us: u64, out: &Dispatch) {
+        if let Some(Open::Order(it)) = self.open.get_mut(&ticket)
+            && self.route == Some(from)
+            && it.on_clock(leaders_us, out.now_us())
+        {
+            self.unsent.push(ticket);
+        }
+    }
+
+    pub fn on_abandoned(&mut self, ticket: Ticket, out: &mut Dispatch) {
+        self.on_reply(ticket, Reply::Failed(Failure::InDoubt), out);
+    }
+
+    pub fn request(&mut self, ticket: Ticket, request: Request, out: &Dispatch) {
         if request.is_read() && !mutant("read-without-deadline") {
             let due_us = out.now_us().saturating_add(self.patience_us());
             self.read_deadlines[0].add(ticket, due_us);
@@ -162,8 +184,8 @@ impl Calls {
         let is_open = |ticket| self.open.contains_key(&ticket).then_some(0);
         let ticket = self.close_deadlines.pop(is_open, out)?;
         self.overdue_closes.insert(ticket);
-        let Open::Request(request) = &self.open[&ticket] else { return None };
-        Some(Calling::Request(ticket, request.clone()))
+        let Open::Order(it) = &self.open[&ticket] else { return None };
+        Some(Calling::Order(ticket, it.order().clone()))
     }
 
     /// A read that has found no leader in time. This node's own history may answer it.
@@ -222,6 +244,11 @@ impl Calls {
         let route = self.choose_route(leader, out);
         if std::mem::replace(&mut self.route, route) != route && !mutant("never-pass-on-again") {
             self.unsent = self.open.keys().copied().collect();
+            for open in self.open.values_mut() {
+                if let Open::Order(it) = open {
+                    it.forget_clock();
+                }
+            }
             (self.retries, self.retry_gaps) = (Vec::new(), RETRY_GAPS.build());
             (self.answered_us, self.last_inherited) = (None, self.unsent.last().copied());
         }
@@ -230,16 +257,23 @@ impl Calls {
             self.unsent.append(&mut self.retries);
             self.unsent.sort_unstable();
         }
-        let (route, mut runs) = (route?, Vec::new());
+        let (route, mut runs, soon_us) = (route?, Vec::new(), self.deadline_us(out));
         for ticket in self.unsent.drain(..) {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
-                (Some(Open::Request(it)), _) => {
-                    let is_close = it.is_close() && !mutant("refuse-a-close-in-doubt");
-                    if (it.is_proposal() || is_close) && route != Route::Alone {
-                        *self.order_sends.entry(ticket).or_default() += 1;
-                    }
-                    runs.push(Calling::Request(ticket, it.clone()));
+                (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
+                (Some(Open::Order(it)), _) => {
+                    let copy = match route {
+                        Route::Alone => Some(it.order().clone()),
+                        Route::Here { .. } => Some(it.send_here()),
+                        Route::Mate { link, term } => {
+                            it.send_to_mate(out.now_us(), soon_us).or_else(|| {
+                                out.send(link, Body::AskClock { term, ticket });
+                                None
+                            })
+                        }
+                    };
+                    runs.extend(copy.map(|order| Calling::Order(ticket, order)));
                 }
                 (Some(Open::Transfer { bytes, sender, sends, .. }), run) => {
                     *sends = sends.saturating_add(1);
@@ -265,7 +299,9 @@ impl Calls {
 
     /// This node was deposed before its member got that request.
     pub fn on_undelivered(&mut self, ticket: Ticket) {
-        self.order_sends.entry(ticket).and_modify(|sends| *sends = sends.saturating_sub(1));
+        if let Some(Open::Order(it)) = self.open.get_mut(&ticket) {
+            it.sends = it.sends.saturating_sub(1);
+        }
     }
 
     /// No leader will have anything more to tell this node.
@@ -349,21 +385,15 @@ impl Calls {
     }
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Dispatch) {
-        let Some(Open::Request(request)) = self.open.remove(&ticket) else { return };
-        let is_overdue = self.overdue_closes.remove(&ticket);
-        let own_send = u32::from(!is_overdue && self.route.is_some_and(|it| it != Route::Alone));
-        let was_elsewhere = self.order_sends.remove(&ticket) > Some(own_send);
-        match reply {
-            // A refusal says that nothing was done, which only the earlier leader could know.
-            Reply::Failed(failure) if was_elsewhere && !mutant("refuse-an-order-in-doubt") => {
-                let reply = Reply::Failed(match failure {
-                    Failure::Unvouched { best } | Failure::SnapshotTooOld { best, .. } => {
-                        Failure::CloseInDoubt { best }
-                    }
-                    _ => Failure::InDoubt,
-                });
-                out.pass_on(Effect::Reply { ticket, reply });
+        let request = match self.open.remove(&ticket) {
+            Some(Open::Request(request)) => request,
+            Some(Open::Order(it)) => {
+                let reply = self.for_all_copies(ticket, &it, reply);
+                return out.pass_on(Effect::Reply { ticket, reply });
             }
+            _ => return,
+        };
+        match reply {
             reply if self.recalls.keep_reply(ticket, &request, &reply) => {}
             // Whoever asks for a barrier goes on to read this node's own history.
             Reply::Read { snapshot, value: ReadValue::Barrier } if snapshot > self.saved => {
@@ -372,6 +402,29 @@ impl Calls {
                 out.wake_by(until_us);
             }
             reply => out.pass_on(Effect::Reply { ticket, reply }),
+        }
+    }
+
+    /// A refusal says that nothing was done, which only an earlier leader that had the order could know.
+    fn for_all_copies(&mut self, ticket: Ticket, waiting: &Waiting, reply: Reply) -> Reply {
+        let is_overdue = self.overdue_closes.remove(&ticket);
+        let own_send = u32::from(!is_overdue && self.route.is_some_and(|it| it != Route::Alone));
+        let request = &waiting.order().request;
+        let was_elsewhere = waiting.sends > own_send
+            && !mutant("refuse-an-order-in-doubt")
+            && !(request.is_close() && mutant("refuse-a-close-in-doubt"));
+        match reply {
+            // That says only whom it binds.
+            Reply::Failed(Failure::Group(_)) if matches!(request, Request::Postpone { .. }) => {
+                reply
+            }
+            Reply::Failed(failure) if was_elsewhere => Reply::Failed(match failure {
+                Failure::Unvouched { best } | Failure::SnapshotTooOld { best, .. } => {
+                    Failure::CloseInDoubt { best }
+                }
+                _ => Failure::InDoubt,
+            }),
+            reply => reply,
         }
     }
 

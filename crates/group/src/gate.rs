@@ -40,8 +40,8 @@ impl Gate {
                 consensus.confirm()
             }
             // One that changes nothing here needs no commit, and a later leader may know better.
-            Event::Request { request, .. }
-                if request.is_proposal() && !mutant("order-unconfirmed") =>
+            Event::Order { order, .. }
+                if order.request.is_proposal() && !mutant("order-unconfirmed") =>
             {
                 consensus.confirm()
             }
@@ -60,9 +60,13 @@ impl Gate {
     /// The requests that the member has not been given.
     pub fn held_requests(&self) -> impl Iterator<Item = Ticket> {
         self.held.iter().filter_map(|(_, event)| match event {
-            Event::Request { ticket, .. } => Some(*ticket),
+            Event::Request { ticket, .. } | Event::Order { ticket, .. } => Some(*ticket),
             _ => None,
         })
+    }
+
+    pub fn drop_order(&mut self, own: Ticket) {
+        self.held.retain(|(_, it)| !matches!(it, Event::Order { ticket, .. } if *ticket == own));
     }
 
     /// Takes out the answers that must wait.

@@ -176,4 +176,14 @@ pub(crate) enum Body {
     },
     /// A fetch of history, or its reply.
     Member(head::Message),
+    /// Asks the leader of `term` for the time, for the sake of that order.
+    AskClock {
+        term: u64,
+        ticket: Ticket,
+    },
+    Clock {
+        term: u64,
+        ticket: Ticket,
+        now_us: u64,
+    },
 }

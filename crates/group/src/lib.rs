@@ -22,6 +22,7 @@ mod leaderless;
 mod log;
 mod mates;
 mod notice;
+mod orders;
 mod pair;
 mod pulse;
 mod recalls;

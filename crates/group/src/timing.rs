@@ -116,6 +116,8 @@ pub const LAST_TRY_US: u64 = 500_000;
 pub const RECALL_US: u64 = 2_000_000;
 /// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
 pub const LONGEST_ALONE_US: u64 = 30_000_000;
+/// Orders that are given at two nodes within one round trip, and at most this, count as given at once.
+pub const USUAL_TRIP_US: u64 = 100_000;
 
 const _: () = {
     assert!(IDLE_GAP_US < LOYALTY_US && LOYALTY_US < SILENCE_US, "a live leader is not deposed");

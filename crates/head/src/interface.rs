@@ -13,6 +13,7 @@ use crate::incarnation::Incarnation;
 use crate::jobs::{Done, Job};
 use crate::message::{Fetch, Found, Message};
 use crate::notice::Notice;
+use crate::orders::Order;
 use crate::request::{Reply, Request, Sender, Ticket};
 use crate::sync::Leaver;
 
@@ -39,9 +40,18 @@ pub enum Event {
         transfers: Vec<(Ticket, Bytes)>,
         sender: Sender,
     },
+    /// An operator's order counts as given now.
     Request {
         ticket: Ticket,
         request: Request,
+    },
+    Order {
+        ticket: Ticket,
+        order: Order,
+    },
+    /// That order's caller has left, so it must go no further. It still gets a reply.
+    Abandoned {
+        ticket: Ticket,
     },
     /// An endpoint's answer to the ledger query.
     Ledger(Box<Sighting>),

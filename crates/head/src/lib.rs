@@ -13,6 +13,7 @@ mod timing;
 mod unwritten;
 
 mod message;
+mod orders;
 
 mod notice;
 
@@ -66,6 +67,7 @@ pub use logged_facts::note_undecodable;
 pub use member::{GroupLog, GroupNews, Logged, Member, Outlook};
 pub use message::*;
 pub use notice::*;
+pub use orders::{ORDER_LIFE_US, Order};
 pub use request::*;
 pub use sync::call_link;
 pub use sync::{FIRST_JOINER, Held, Leaver, Mate, Target, called_on};

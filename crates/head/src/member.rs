@@ -12,11 +12,14 @@ use self::keeper::Keeper;
 use self::voter::Voter;
 use crate::config::{Config, Now};
 use crate::interface::Effect;
+use crate::orders::{Order, Orders};
 use crate::report::Report;
+use crate::request::Failure;
 
 pub struct Member {
     keeper: Keeper,
     role: Role,
+    orders: Orders,
 }
 
 enum Role {
@@ -67,7 +70,13 @@ impl Member {
         if is_damaged {
             keeper.amending.on_data_lost(&mut keeper.out);
         }
-        Self { role: Role::Voter(Box::new(Voter::new(&keeper.identity, None))), keeper }
+        let role = Role::Voter(Box::new(Voter::new(&keeper.identity, None)));
+        Self { role, keeper, orders: Orders::default() }
+    }
+
+    /// Fails if that order is void. A group asks this for the orders that it carries out itself.
+    pub fn admit(&mut self, now: Now, order: &Order) -> Result<(), Failure> {
+        self.orders.admit(order, now.mono_us)
     }
 
     /// Does all that is now possible. `now` must be read after the events were handled, because

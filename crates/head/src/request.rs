@@ -156,21 +156,16 @@ impl Request {
         matches!(self, Self::Close | Self::CloseFrom { .. })
     }
 
+    /// Whether only an operator may ask it.
+    pub fn is_order(&self) -> bool {
+        self.is_proposal()
+            || self.is_close()
+            || matches!(self, Self::Postpone { .. } | Self::HandOver | Self::Retire { .. })
+    }
+
     /// Whether its reply may have to pass the read barrier.
     pub fn is_read(&self) -> bool {
-        use Request::{Certificate, Close, End, HandOver, Postpone, Retire, Status};
-        !matches!(
-            self,
-            Status
-                | Certificate
-                | Close
-                | End
-                | Postpone { .. }
-                | HandOver
-                | Retire { .. }
-                | Self::Approve(_)
-                | Self::CloseFrom { .. }
-        )
+        !self.is_order() && !matches!(self, Self::Status | Self::Certificate)
     }
 }
 
@@ -283,9 +278,24 @@ pub enum Failure {
     Exposed,
     /// [`Self::InDoubt`], for a close that this node would not carry out by itself.
     #[error(
-        "the group's leader has had the order and has not answered, so the head may still close, \
-         even much later. This node did not close alone, as its snapshot, {best}, may not be the \
+        "the group's leader has had the order and has not answered, so the head may still close \
+         once that node is back. This node did not close alone, as its snapshot, {best}, may not be the \
          newest. If your books show that it is, run `headwater close --least-snapshot {best}`"
     )]
     CloseInDoubt { best: u64 },
+    #[error(
+        "nothing was done: {0}. See `headwater status`, and give it again if you still mean it"
+    )]
+    Void(Void),
+}
+
+/// Why an operator's order may no longer be its last word.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Void {
+    #[error("the order was held up for too long on its way")]
+    Late,
+    #[error("an order that was given after this one arrived first")]
+    Overtaken,
+    #[error("the group has changed its leader since the order was given")]
+    NewLeader,
 }

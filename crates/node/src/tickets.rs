@@ -17,6 +17,8 @@ pub struct Tickets {
     /// By first ticket. A submission's tickets are consecutive.
     submissions: BTreeMap<Ticket, Submission>,
     requests: HashMap<Ticket, oneshot::Sender<Reply>>,
+    /// The requests that are operators' orders, while their callers wait.
+    orders: Vec<Ticket>,
 }
 
 type Answers = Vec<(u64, Answer)>;
@@ -53,7 +55,23 @@ impl Tickets {
                 self.requests.insert(first, reply);
                 Event::Request { ticket: first, request }
             }
+            Call::Order { mut order, reply } => {
+                if reply.is_closed() {
+                    order.until_us = 0;
+                }
+                self.next += 1;
+                self.requests.insert(first, reply);
+                self.orders.push(first);
+                Event::Order { ticket: first, order }
+            }
         }
+    }
+
+    /// An order whose caller has left since.
+    pub fn take_abandoned(&mut self) -> Option<Event> {
+        self.orders.retain(|ticket| self.requests.contains_key(ticket));
+        let place = self.orders.iter().position(|ticket| self.requests[ticket].is_closed())?;
+        Some(Event::Abandoned { ticket: self.orders.swap_remove(place) })
     }
 
     /// Sends one message for each caller, as a rule. Callers that have left are no error.

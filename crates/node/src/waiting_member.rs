@@ -182,8 +182,10 @@ impl WaitingMember<'_> {
                 });
             }
             for event in events {
-                if let Event::Request { ticket, request: it @ Request::CloseFrom { .. } } = &event {
-                    orders.insert(*ticket, it.clone());
+                if let Event::Order { ticket, order } = &event
+                    && let Request::CloseFrom { .. } = order.request
+                {
+                    orders.insert(*ticket, order.request.clone());
                 }
                 core.handle(clock::now(), event);
             }

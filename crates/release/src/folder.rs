@@ -3,13 +3,13 @@
 //! Writing the agreement is the one step of a switch. Before it, a process starts in the old release,
 //! and after it in the new one.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Found, Readers, pretty_json, read_json, remove, replace};
 use headwater_format::SecretKey;
 use tokio::task::spawn_blocking;
@@ -20,6 +20,7 @@ use crate::{Image, Program, Release, tries};
 const AGREEMENT_FILE: &str = "headwater-release.json";
 /// While it is there, the running process says yes to no staged program.
 const WITHHELD_FILE: &str = "headwater-release.withheld";
+const LOCK_FILE: &str = "headwater-release.lock";
 /// By then the process has stopped its yeses, and any agreement that they led to has reached it.
 const LAST_YES_LIFE: Duration = Duration::from_secs(15);
 
@@ -67,6 +68,7 @@ impl Folder {
         own: &Release,
         fuel: &SecretKey,
     ) -> Result<Program> {
+        let _alone = self.lock()?;
         let bytes =
             std::fs::read(binary).with_context(|| format!("cannot read {}", binary.display()))?;
         let unwritable = || format!("cannot write to {}", self.0.display());
@@ -93,7 +95,24 @@ impl Folder {
 
     /// Returns the programs that it has removed. One that all have agreed on stays.
     pub async fn take_back(&self) -> Result<Vec<Program>> {
+        let _alone = self.lock()?;
         self.withdraw(|_| true).await
+    }
+
+    /// A staging can take minutes, and must not end after an order that was given later.
+    fn lock(&self) -> Result<File> {
+        let path = self.0.join(LOCK_FILE);
+        // Another user may have made it, and reading is enough for a lock.
+        let file = File::open(&path).or_else(|_| File::create(&path));
+        let file = file.with_context(|| format!("cannot write to {}", self.0.display()))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!(
+                    "another `headwater upgrade` is at work in this folder: let it end, or stop it"
+                )
+            }
+            locked => Ok(locked.map(|()| file)?),
+        }
     }
 
     /// A yes that is under way may complete an agreement, and the head would stall without the program.
@@ -167,4 +186,16 @@ async fn nothing_is_taken_back_while_the_agreement_cannot_be_read() {
     std::os::unix::fs::symlink(&agreement, &agreement).unwrap();
     assert!(folder.take_back().await.is_err());
     assert!(program.path.exists());
+}
+
+#[tokio::test]
+async fn no_take_back_succeeds_while_an_earlier_staging_may_still_end() {
+    let path = tempfile::tempdir().unwrap();
+    let (folder, binary) = (Folder(path.path().into()), path.path().join("next"));
+    std::fs::write(&binary, "#!/bin/sh\necho release 99.0.0+9 is good").unwrap();
+    let (own, fuel) = (crate::with_protocol(1), SecretKey::generate());
+    let staging = folder.stage(&binary, &binary, &own, &fuel);
+    let (staged, taken_back) = tokio::join!(biased; staging, folder.take_back());
+    staged.unwrap();
+    assert!(taken_back.unwrap_err().to_string().contains("is at work"));
 }

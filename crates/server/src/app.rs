@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use headwater_api::{ApiError, ErrorCode, Status, name_of};
 use headwater_format::{Account, Address, Answer, Certificate, HeadId, TransferId};
-use headwater_head::{Failure, ReadValue, Reply, Request};
+use headwater_head::{Failure, ReadValue, Reply, Request, Void};
 use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::{Database, old_reads_of_this_thread};
 use tokio::sync::{oneshot, watch};
@@ -224,7 +224,7 @@ impl App {
     }
 }
 
-fn failed(failure: Failure, app: &App) -> Problem {
+pub fn failed(failure: Failure, app: &App) -> Problem {
     let text = failure.to_string();
     match failure {
         Failure::Stalled { waiting_for } => {
@@ -245,12 +245,15 @@ fn failed(failure: Failure, app: &App) -> Problem {
             Problem::new(ErrorCode::ConfirmationNeeded, text)
         }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
-        Failure::Behind | Failure::InDoubt | Failure::CloseInDoubt { .. } | Failure::Exposed => {
-            Problem::new(ErrorCode::NotReady, text)
-        }
+        Failure::Behind
+        | Failure::InDoubt
+        | Failure::CloseInDoubt { .. }
+        | Failure::Exposed
+        | Failure::Void(Void::Late | Void::NewLeader) => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_)
         | Failure::Amendment(_)
         | Failure::SnapshotTooOld { .. }
+        | Failure::Void(Void::Overtaken)
         | Failure::HasLeft => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),
     }

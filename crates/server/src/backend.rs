@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use headwater_format::{Answer, Manifest};
-use headwater_head::{Reply, Request, Sender, Tuning};
+use headwater_head::{Order, Reply, Request, Sender, Tuning};
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Database;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -24,6 +24,11 @@ pub enum Call {
     },
     Request {
         request: Request,
+        reply: oneshot::Sender<Reply>,
+    },
+    /// It must not begin once `reply` is closed.
+    Order {
+        order: Order,
         reply: oneshot::Sender<Reply>,
     },
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use headwater_format::{Answer, Entry, Transfer, encode};
-use headwater_head::{Event, Reply, Request, Status, Ticket};
+use headwater_head::{Event, Order, Reply, Request, Status, Ticket};
 
 use crate::history::{Question, Truth};
 use crate::node::Task;
@@ -67,6 +67,11 @@ impl World {
     }
 
     pub fn ask(&mut self, node: usize, request: Request) -> Option<Ticket> {
+        self.ask_by(node, request, 0)
+    }
+
+    /// The request takes `delay_us` to reach the member.
+    pub fn ask_by(&mut self, node: usize, request: Request, delay_us: u64) -> Option<Ticket> {
         self.nodes[node].process.as_ref()?;
         self.tickets += 1;
         let signed_before = self.signed_by(node);
@@ -85,9 +90,19 @@ impl World {
         if request != Request::Status {
             trace!(self, "client: ticket {ticket} to node {node}: {request:?}");
         }
-        self.schedule(node, 0, Task::Event(Event::Request { ticket, request }));
+        let given_us = self.nodes[node].clock(self.now_us()).mono_us;
+        let event = match request.is_order() {
+            true => Event::Order { ticket, order: Order::given_at(given_us, request) },
+            false => Event::Request { ticket, request },
+        };
+        self.schedule(node, delay_us, Task::Event(event));
         self.disregard_liar(node);
         Some(ticket)
+    }
+
+    /// The caller of that order leaves.
+    pub fn abandon(&mut self, node: usize, ticket: Ticket) {
+        self.schedule(node, 0, Task::Event(Event::Abandoned { ticket }));
     }
 
     /// A liar owes its clients nothing, so what it tells them is not judged.
@@ -100,6 +115,10 @@ impl World {
     /// Asks, and waits a few blocks at most for the reply.
     pub fn reply_to(&mut self, node: usize, request: Request) -> Verdict<Option<Reply>> {
         let Some(ticket) = self.ask(node, request) else { return Ok(None) };
+        self.await_reply(node, ticket)
+    }
+
+    pub fn await_reply(&mut self, node: usize, ticket: Ticket) -> Verdict<Option<Reply>> {
         let head = self.nodes[node].head;
         let reply = |world: &Self| world.heads[head].history.questions[&ticket].reply.clone();
         self.run_until(40, |world| reply(world).is_some())?;

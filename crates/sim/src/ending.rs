@@ -57,7 +57,7 @@ impl World {
             }
             if !self.heads[head].may_close && self.dice.percent(70) {
                 for node in self.heads[head].seats.clone() {
-                    self.ask(node, Request::End);
+                    self.insist(node, Request::End);
                 }
                 if self.setup.fuel == Fuel::Meagre {
                     agreeing.push((head, BTreeSet::new()));

@@ -1,6 +1,6 @@
 //! An operator orders a plain close, and names a snapshot only if the node has a reason to ask for one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use headwater_head::{Failure, Reply, Request, Ticket};
 
@@ -8,8 +8,8 @@ use crate::{Fault, Verdict, World};
 
 #[derive(Default)]
 pub(crate) struct Orders {
-    /// The plain ones that were given amid faults, and have no reply yet.
-    plain: BTreeSet<Ticket>,
+    /// Those that were given amid faults, and have no reply yet.
+    open: BTreeMap<Ticket, Request>,
     /// The faults that have ended, and when.
     healed: Vec<(Fault, u64)>,
 }
@@ -40,18 +40,22 @@ impl World {
         Ok(())
     }
 
-    /// As [`Self::order_close`], while the world goes on.
-    pub(crate) fn begin_order_to_close(&mut self, node: usize) {
-        let ticket = self.ask(node, Request::Close);
-        self.orders.plain.extend(ticket);
+    /// An order to close or end, while the world goes on. The operator heeds what a refusal asks for.
+    pub(crate) fn insist(&mut self, node: usize, order: Request) {
+        let ticket = self.ask(node, order.clone());
+        self.orders.open.extend(ticket.map(|it| (it, order)));
     }
 
     pub(crate) fn repeat_order_if_refused(&mut self, node: usize, ticket: Ticket, reply: &Reply) {
-        if self.orders.plain.remove(&ticket)
-            && let Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best }) =
-                *reply
-        {
-            self.ask(node, Request::CloseFrom { least_snapshot: best });
+        let (Some(order), Reply::Failed(why)) = (self.orders.open.remove(&ticket), reply) else {
+            return;
+        };
+        match (why, order) {
+            (&(Failure::Unvouched { best } | Failure::CloseInDoubt { best }), Request::Close) => {
+                self.insist(node, Request::CloseFrom { least_snapshot: best })
+            }
+            (Failure::Void(_) | Failure::InDoubt, order) => self.insist(node, order),
+            _ => {}
         }
     }
 

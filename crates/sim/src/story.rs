@@ -307,12 +307,12 @@ impl World {
     fn close_at_random(&mut self, head: usize, node: usize) {
         self.hatch_plot(head);
         match self.dice.index(4) {
-            0 => self.begin_order_to_close(node),
+            0 => self.insist(node, Request::Close),
             1 => self.heads[head]
                 .seats
                 .clone()
                 .into_iter()
-                .for_each(|node| _ = self.ask(node, Request::End)),
+                .for_each(|node| self.insist(node, Request::End)),
             _ => self.stale_close(head).into_iter().for_each(|close| self.offer(close)),
         }
     }

@@ -2,19 +2,17 @@
 
 use bytes::Bytes;
 use headwater_format::Answer;
-use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Status, Ticket};
+use headwater_head::{
+    self as head, Failure, GroupNews, LinkId, Order, Reply, Request, Status, Ticket,
+};
 use headwater_mutants::mutant;
 
 use super::Replica;
-use crate::callers::{NOBODY, Origin};
+use crate::callers::Origin;
 use crate::calls::{Calling, Route};
 use crate::consensus::Seat;
-use crate::handover::best;
 use crate::health::Health;
 use crate::interface::Body;
-
-const POSTPONED_ALONE: &str = "this node has no leader, so the order binds only itself, and only \
-    until it has one: give it again then, or now at another node";
 
 impl Replica {
     pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
@@ -23,7 +21,9 @@ impl Replica {
             Request::Certificate => Reply::Certificate(
                 self.member.outlook().best.map(|best| Box::new((**best).clone())),
             ),
-            Request::Retire { node } => return self.retire(ticket, node),
+            request if request.is_order() => {
+                return self.on_order(ticket, Order::given_at(self.now.mono_us, request));
+            }
             request => return self.calls.request(ticket, request, &self.out),
         };
         self.out.pass_on(head::Effect::Reply { ticket, reply });
@@ -88,31 +88,13 @@ impl Replica {
     }
 
     fn call_member(&mut self, origin: Origin, calling: Calling) {
-        let (ticket, refusal) = match calling {
-            Calling::Request(ticket, Request::HandOver | Request::End | Request::Approve(_))
-                if !self.stage.is_leading() =>
-            {
-                (ticket, Some("the group has no leader"))
-            }
-            Calling::Request(ticket, request @ Request::Postpone { .. })
-                if !self.stage.is_leading() =>
-            {
-                self.give_member(head::Event::Request { ticket: NOBODY, request });
-                (ticket, Some(POSTPONED_ALONE))
-            }
-            Calling::Request(ticket, Request::HandOver) => {
-                let is_sound = |_, trouble: Option<_>| trouble.is_none();
-                let heir = self.consensus.as_ref().and_then(|it| best(it, &self.mates, is_sound));
-                heir.into_iter().for_each(|seat| self.hand_over(seat, "its operator asked for it"));
-                (ticket, heir.is_none().then_some("no follower is ready to lead"))
-            }
-            calling => {
-                let event = self.callers.admit(origin, calling);
-                return self.give_member(event);
-            }
-        };
-        let failed = |why: &str| Reply::Failed(Failure::Group(why.to_owned()));
-        self.reply(origin, ticket, refusal.map_or(Reply::Accepted, failed));
+        if let Calling::Order(ticket, order) = &calling
+            && let Some(reply) = self.answer_for_group(order)
+        {
+            return self.reply(origin, *ticket, reply);
+        }
+        let event = self.callers.admit(origin, calling);
+        self.give_member(event);
     }
 
     /// Asks the other node whose history goes furthest back. One that is only as good as the

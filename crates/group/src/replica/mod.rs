@@ -6,6 +6,7 @@ mod clients;
 mod copying;
 mod exiting;
 mod hearing;
+mod ordering;
 mod pairing;
 mod probes;
 mod relaying;
@@ -235,6 +236,8 @@ impl Replica {
                 self.calls.submit(transfers, sender, &mut self.out)
             }
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
+            head::Event::Order { ticket, order } => self.on_order(ticket, order),
+            head::Event::Abandoned { ticket } => self.on_abandoned(ticket),
             head::Event::Receiving { link }
                 if let Some(seat) = self.mates.seat_on(link)
                     && !mutant("heed-only-whole-messages") =>
@@ -322,6 +325,13 @@ impl Replica {
             Body::Call { term, calling } => {
                 self.on_sign_of_life(seat);
                 self.on_forwarded(link, term, calling);
+            }
+            Body::AskClock { term, ticket } if self.health().leads() == Some(term) => {
+                self.out.send(link, Body::Clock { term, ticket, now_us: self.now.mono_us });
+            }
+            Body::AskClock { .. } => {}
+            Body::Clock { term, ticket, now_us } => {
+                self.calls.on_clock(Route::Mate { link, term }, ticket, now_us, &self.out)
             }
             Body::Recall { ticket, request, bytes } => {
                 self.recall(Some(link), ticket, request, bytes)

@@ -19,6 +19,7 @@ pub(super) enum Stage {
     Following,
     Leading {
         term: u64,
+        since_us: u64,
         gate: Box<Gate>,
         rules: Rules,
         /// A term that a peer remembers, and the confirmation that shows it to be no rival's.
@@ -178,7 +179,8 @@ impl Replica {
         self.out.push(Effect::Speak(incarnation));
         let rules = Rules::new(self.log.content().last_chosen());
         let (gate, outranked, proposed_close) = Default::default();
-        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close };
+        let since_us = self.now.mono_us;
+        self.stage = Stage::Leading { term, since_us, gate, rules, outranked, proposed_close };
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();

@@ -185,6 +185,9 @@ impl Member {
 
     fn start_replay(&mut self, mut rounds: Vec<FetchedRound>) {
         rounds.retain(|round| round.header.number <= self.keeper.ledger.last_snapshot());
+        // A leader sends rounds first, and manifests with its image. Without its own, a round diverges.
+        let known = self.keeper.identity.known.get().edition();
+        rounds.retain(|it| it.header.edition() <= known || mutant("run-ahead-of-the-manifest"));
         // What it ran as the leader needs only to be compared.
         let ran = self.keeper.executor.last_run();
         let mut new = rounds.split_off(rounds.partition_point(|round| round.header.number <= ran));

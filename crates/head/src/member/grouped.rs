@@ -119,7 +119,7 @@ impl Member {
     pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
         let summary = Summary { pending: Default::default(), chosen: None, ..summary };
         let keeper = Keeper::new(Config { has_tower: false, ..config }, summary, now);
-        Self { keeper, role: Role::Follower(Follower::default()) }
+        Self { keeper, role: Role::Follower(Follower::default()), orders: Default::default() }
     }
 
     /// Runs the rest of its node's `log`, which must all be committed. Once that is done, it begins

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
-use axum::routing::{get, post};
+use axum::routing::get;
 use headwater_api::{ApiError, HEAD_HEADER};
 use headwater_format::HeadId;
 
@@ -63,7 +63,7 @@ fn guarded(app: &Arc<App>, scope: Scope, routes: Routes) -> Routes {
 
 pub fn without_data(app: Arc<App>) -> axum::Router {
     let reads = prometheus::routes().route("/v1/status", get(status::status));
-    let orders = Routes::new().route("/v1/head/close", post(control::close));
+    let orders = control::routes_without_data();
     let all = guarded(&app, Scope::Read, reads).merge(guarded(&app, Scope::Admin, orders));
     all.merge(page::routes()).with_state(app)
 }

@@ -1,7 +1,7 @@
 use headwater_client::api::ErrorCode;
 use headwater_client::{Client, Error};
 use headwater_format::{Answer, HeadId, Refusal};
-use headwater_head::{Reply, Request};
+use headwater_head::{Order, Reply, Request};
 use headwater_http::{Scope, Server, ServerConfig, TlsFiles};
 use headwater_server::Call;
 
@@ -31,7 +31,9 @@ async fn a_token_does_only_what_its_scope_allows() {
     assert!(rig.calls.is_empty(), "none of that reached the member");
 
     let closing = tokio::spawn(async move { admin.close(head).await });
-    let Some(Call::Request { request: Request::Close, reply }) = rig.calls.recv().await else {
+    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply }) =
+        rig.calls.recv().await
+    else {
         panic!("expected a close")
     };
     reply.send(Reply::Accepted).unwrap();

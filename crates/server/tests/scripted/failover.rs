@@ -111,7 +111,13 @@ async fn an_order_whose_reply_is_late_is_sent_once() {
             (axum::http::StatusCode::CONFLICT, r#"{"error":{"code":"conflict","message":""}}"#)
         }
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
+    tokio::spawn(
+        axum::serve(
+            listener,
+            axum::Router::new().route("/v1/group/hand-over", axum::routing::post(reply)),
+        )
+        .into_future(),
+    );
     let client = Client::new(&url, "t", None).unwrap();
     for sent in 1..=2 {
         assert_eq!(client.hand_over().await.unwrap_err().code(), Some(ErrorCode::Conflict));

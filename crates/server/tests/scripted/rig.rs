@@ -104,7 +104,10 @@ impl Rig {
     pub async fn submission(&mut self) -> (Vec<(u64, Bytes)>, Answers) {
         match self.calls.recv().await.unwrap() {
             Call::Submit { transfers, answers, .. } => (transfers, answers),
-            Call::Request { request, .. } => panic!("expected transfers, got {request:?}"),
+            Call::Request { request, .. }
+            | Call::Order { order: headwater_head::Order { request, .. }, .. } => {
+                panic!("expected transfers, got {request:?}")
+            }
         }
     }
 

@@ -44,11 +44,15 @@ fn a_leader_whose_links_keep_breaking_hands_over() {
 #[test]
 fn a_leader_with_no_ledger_makes_way_for_slow_followers() {
     assert_script_catches("hand-over-in-half-a-second", || {
-        let (mut world, leader, followers) = grouped(setup())?;
-        followers.into_iter().for_each(|node| world.nodes[node].sync_us = Some(3 * SECOND / 2));
-        world.inject(Fault::LedgerCut { node: leader })?;
-        keep_busy(&mut world, leader, 30)?;
-        assert!(world.leader_of(GROUP).is_some_and(|it| it != leader));
+        for sync_ms in [1_000, 1_400, 1_500] {
+            let (mut world, leader, followers) = grouped(setup())?;
+            followers
+                .into_iter()
+                .for_each(|node| world.nodes[node].sync_us = Some(sync_ms * 1_000));
+            world.inject(Fault::LedgerCut { node: leader })?;
+            keep_busy(&mut world, leader, 30)?;
+            assert!(world.leader_of(GROUP).is_some_and(|it| it != leader), "{sync_ms} ms");
+        }
         Ok(())
     });
 }

@@ -14,7 +14,7 @@ fn amending() -> Verdict<(World, usize, [usize; 2], Request)> {
     Ok(with_approval(world, leader, followers))
 }
 
-fn amending_with_no_deposit() -> Verdict<(World, usize, [usize; 2], Request)> {
+pub fn amending_with_no_deposit() -> Verdict<(World, usize, [usize; 2], Request)> {
     let mut world = World::new(Setup { amends: true, ..setup() }, 1)?;
     world.run_blocks(15)?;
     let (leader, followers) = roles(&world);
@@ -33,7 +33,7 @@ fn with_approval(
     (world, leader, followers, approve)
 }
 
-fn wait_for_successor(world: &mut World, old: usize) -> Verdict {
+pub fn wait_for_successor(world: &mut World, old: usize) -> Verdict {
     for _ in 0..10_000 {
         if world.leader_of(GROUP).is_some_and(|leader| leader != old) {
             return world.run_us(5_000);
@@ -41,6 +41,15 @@ fn wait_for_successor(world: &mut World, old: usize) -> Verdict {
         world.run_us(1_000)?;
     }
     panic!("no other node leads");
+}
+
+/// A follower has just got an order. Its leader has then told it the time, and has yet to get the order.
+pub fn until_the_time_is_told(world: &mut World) -> Verdict {
+    world.run_us(3 * world.setup.delay_us / 2)
+}
+
+fn until_the_order_is_sent(world: &mut World) -> Verdict {
+    world.run_us(5 * world.setup.delay_us / 2)
 }
 
 fn order_at_peers(world: &mut World, order: &Request) -> Verdict {
@@ -120,10 +129,12 @@ fn a_take_back_at_a_deposed_leader_reaches_the_present_one() {
 fn an_order_is_refused_only_if_no_leader_has_had_it() {
     assert_script_catches("refuse-an-order-in-doubt", || {
         let (mut world, leader, [one, other], _) = amending()?;
+        let order = world.ask(one, Request::End).unwrap();
+        until_the_order_is_sent(&mut world)?;
         [leader, other]
             .into_iter()
             .try_for_each(|from| world.inject(Fault::Cut { from, to: one }))?;
-        assert_eq!(world.reply_to(one, Request::End)?, Some(Reply::Failed(Failure::InDoubt)));
+        assert_eq!(world.await_reply(one, order)?, Some(Reply::Failed(Failure::InDoubt)));
         assert!(world.status_of(leader)?.proposes_end);
 
         let (mut world, leader, followers, _) = amending()?;
@@ -202,8 +213,12 @@ fn a_close_that_a_leader_may_still_carry_out_is_not_called_undone() {
     fn script(is_at_leader: bool) -> Verdict {
         let (mut world, leader, [one, other], _) = amending()?;
         let (asked, frozen) = if is_at_leader { (leader, one) } else { (one, leader) };
+        let order = world.ask(asked, Request::Close).unwrap();
+        if !is_at_leader {
+            until_the_time_is_told(&mut world)?;
+        }
         [frozen, other].into_iter().try_for_each(|node| world.inject(Fault::Pause { node }))?;
-        let reply = world.reply_to(asked, Request::Close)?;
+        let reply = world.await_reply(asked, order)?;
         assert!(matches!(reply, Some(Reply::Failed(Failure::CloseInDoubt { .. }))), "{reply:?}");
         // No leader gets this one.
         world.run_us(5_000_000)?;
@@ -260,5 +275,23 @@ fn a_restarted_follower_knows_who_has_approved() {
         assert!(!said.waiting_for.contains(&GROUP), "{said:?}");
         assert_eq!(world.status_of(one)?.amendment, Some(said));
         Ok(())
+    });
+}
+
+#[test]
+fn a_wiped_follower_runs_no_round_before_it_knows_its_manifest() {
+    assert_script_catches("run-ahead-of-the-manifest", || {
+        let (mut world, leader, [wiped, _], approve) = amending()?;
+        assert_eq!(world.reply_to(leader, approve.clone())?, Some(Reply::Accepted));
+        order_at_peers(&mut world, &approve)?;
+        world.wait_for("the amendment", |it| it.heads[0].cast.manifest.edition() == 1)?;
+        world.run_blocks(15)?;
+        world.trade(30)?;
+        world.inject(Fault::LedgerCut { node: wiped })?;
+        let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
+        world.inject(loss).and_then(|()| world.heal(loss))?;
+        world.run_blocks(2)?;
+        world.heal_all()?;
+        world.require_level_groups(0)
     });
 }

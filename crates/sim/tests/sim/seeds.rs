@@ -118,10 +118,3 @@ fn an_inflated_height_gets_no_honest_member_blamed() {
     let verdict = simulate(2_091_001_303).verdict;
     assert!(verdict.is_ok(), "known issue: an honest member is blamed: {verdict:?}");
 }
-
-#[test]
-#[should_panic(expected = "known issue: a follower stays halted")]
-fn a_group_has_slack_again_once_its_faults_have_healed() {
-    let verdict = simulate(3_791_002_875).verdict;
-    assert!(verdict.is_ok(), "known issue: a follower stays halted: {verdict:?}");
-}
