@@ -19,8 +19,17 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from headwater import Address, Client, Order, Output, Saved, SecretKey, Wallet, WalletService
-from headwater.service import Report
+from headwater import (
+    Address,
+    Client,
+    Order,
+    Output,
+    Report,
+    Saved,
+    SecretKey,
+    Wallet,
+    WalletService,
+)
 
 BINARY = sys.argv[1]
 MEMBERS = 3
