@@ -87,7 +87,7 @@ paths:
     post:
       operationId: withdraw
       summary: Pay an address on the main ledger, once for this id
-      description: Without `to`, it pays the account's owner alone. It shares its ids with payments.
+      description: Its `to` is a plain address, which names no head. Without it, an account pays its owner alone, and a sub-account is refused. It shares its ids with payments.
       x-scope: pay
       parameters: [{ $ref: "#/components/parameters/wait" }]
       requestBody:
@@ -494,7 +494,7 @@ components:
         id: { $ref: "#/components/schemas/PaymentId", description: A token with `accounts` creates only those that start with its `id_prefix`. }
         account: { type: string, description: The paying account's name. Needed if there are several. }
         sub: { $ref: "#/components/schemas/Sub", description: "Pay from this sub-account, which must be open." }
-        valid_until: { $ref: "#/components/schemas/Count", description: "The last main-ledger height at which it may be paid. A resend cannot change it." }
+        valid_until: { $ref: "#/components/schemas/Count", description: "The last main-ledger height at which it may be paid, up to 2,000,000 above `ledger_height`. A resend cannot change it." }
         to: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
@@ -508,7 +508,7 @@ components:
         bulk: { type: boolean, description: "Only for a withdrawal: it may share a list, and so a transfer, with others." }
         asset: { $ref: "#/components/schemas/Asset" }
         price: { $ref: "#/components/schemas/Price", description: Only for an offer. }
-        until: { $ref: "#/components/schemas/Count", description: "For an offer or a reservation: the last main-ledger height at which `to` can take it." }
+        until: { $ref: "#/components/schemas/Count", description: "For an offer or a reservation: the last main-ledger height at which `to` can take it, up to 2,000,000 above `ledger_height`." }
     Kind: { enum: [payment, withdrawal, offer, reservation, accept, decline, retract, capture, release] }
     Asset: { type: [string, integer], description: "Its code or number. Without it, the coin." }
     Unit:
@@ -594,8 +594,8 @@ components:
         code:
           type: string
           description: >-
-            When failed, `insufficient_funds`, `expired`, `offer_gone`, `other_terms` or `head_settled`. When pending, the member's latest
-            refusal, with the codes of the client API.
+            When failed, `insufficient_funds`, `expired`, `offer_gone`, `other_terms` or `head_settled`. When pending, `stalled` while no
+            member is saving, or else the member's latest refusal, with the codes of the client API.
         message: { type: string }
         kind: { $ref: "#/components/schemas/Kind" }
         unit: { $ref: "#/components/schemas/Unit", description: Of `amount`. Left out for the coin. }
@@ -799,6 +799,16 @@ components:
       required: [error]
       properties:
         error: { $ref: "#/components/schemas/Error" }
+    Short:
+      type: object
+      description: An account or a sub-account that has too little of one asset for its part of a whole batch.
+      required: [account, has, needs]
+      properties:
+        account: { type: string }
+        sub: { $ref: "#/components/schemas/Sub" }
+        unit: { $ref: "#/components/schemas/Unit", description: Left out for the coin. }
+        has: { $ref: "#/components/schemas/Amount", description: What pending orders leave. }
+        needs: { $ref: "#/components/schemas/Amount" }
     Error:
       type: object
       required: [code, message]
@@ -807,6 +817,8 @@ components:
           enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
                  conflict, insufficient_funds, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
         message: { type: string }
+        index: { $ref: "#/components/schemas/Count", description: "If one order refuses a batch: its place in `payments`, from 0." }
+        short: { type: array, items: { $ref: "#/components/schemas/Short" }, description: "With `insufficient_funds`: all that have too little, in the batch's order." }
         resume_from: { type: string, description: "The cursor to go on from, where the error offers one." }
         history_from: { $ref: "#/components/schemas/Count", description: "With `pruned`, for incoming payments: the first snapshot that is kept." }
         head: { $ref: "#/components/schemas/Hash", description: "With `conflict`: its own head, if the request named another." }

@@ -2,6 +2,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use headwater_client::api::{MAX_LIMIT, OffersQuery};
 use headwater_client::service::Offer as ShownOffer;
 use headwater_format::{Entry, EntryId, HeadAddress, Manifest, Offer, Offered, Price, Sum, Unit};
+use headwater_wallet::Mistake;
 use headwater_wallet::engine::{Action, Kind, Order, Refusal, Reply, Report};
 use serde_json::json;
 use tokio::time::Instant;
@@ -177,7 +178,12 @@ impl Trader {
             let (Price { asset, amount }, price) = read(&member.verifier.manifest())?;
             let offer = Offer { taker: member.payee(to).await?, price, until };
             let money = Entry { amount, asset, address: self.payer.address()? };
-            Order::offering(money, offer, self.reference()).map_err(|why| anyhow!(why))
+            let order =
+                Order::offering(money, offer, self.reference()).map_err(|why| anyhow!(why))?;
+            let status = within(self.payer.head_patience(), member.client.status()).await?;
+            let mistake = Mistake::in_height("--until", until, status.member.next_height());
+            self.payer.refuse_if_new(member, &Action::Pay(order.clone()), mistake, out).await?;
+            Ok(order)
         };
         self.place(order, out).await
     }

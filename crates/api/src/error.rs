@@ -1,8 +1,10 @@
 //! Why a request failed. An error says nothing about a transfer's outcome.
 
-use headwater_format::HeadId;
+use std::num::NonZeroU32;
+
+use headwater_format::{HeadId, Unit};
 use serde::{Deserialize, Serialize};
-use serde_with::skip_serializing_none;
+use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
 
 use crate::TransferAnswer;
 
@@ -64,6 +66,7 @@ impl ErrorCode {
     }
 }
 
+/// Rare fields are boxed, as every result has room for one of these.
 #[skip_serializing_none]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -82,7 +85,35 @@ pub struct ApiError {
     /// With `conflict`: the server's own head, if the request named another.
     pub head: Option<Box<HeadId>>,
     /// For a feed that cannot go on from the cursor given: a `from` that it can go on from.
-    pub resume_from: Option<Box<str>>,
+    pub resume_from: Option<Box<String>>,
+    /// From a wallet that refuses a batch because of one of its orders.
+    #[serde(flatten)]
+    pub in_batch: Option<Box<InBatch>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InBatch {
+    /// That order's place in the request, from 0.
+    pub index: usize,
+    /// With `insufficient_funds`: all that have too little for their parts of the batch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub short: Vec<Short>,
+}
+
+/// An account or a sub-account that has too little of one asset.
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Short {
+    pub account: String,
+    pub sub: Option<NonZeroU32>,
+    /// None for the coin.
+    pub unit: Option<Unit>,
+    /// What pending orders leave.
+    #[serde_as(as = "DisplayFromStr")]
+    pub has: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub needs: u128,
 }
 
 impl ApiError {
@@ -99,7 +130,13 @@ impl ApiError {
             answer,
             head,
             resume_from,
+            in_batch: None,
         }
+    }
+
+    /// Names the order of a batch that it is about.
+    pub fn about(self, index: usize) -> Self {
+        Self { in_batch: Some(InBatch { index, short: Vec::new() }.into()), ..self }
     }
 
     /// For a request that names a head other than `own`.

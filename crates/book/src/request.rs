@@ -2,7 +2,7 @@
 
 use headwater_format::{Address, Answer, Entry, EntryId, HeadId, TransferId};
 
-use crate::{Ending, IdHash, Order, Scope, Sender, SeriesId};
+use crate::{Ending, IdHash, Order, Pocket, Scope, Sender, SeriesId};
 
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
@@ -140,6 +140,8 @@ pub enum Delay {
     LongRead,
     /// It is from after the settlement, so only a resend to the next head can end it.
     NextHead,
+    /// The member in use is not saving, or there is none.
+    Stall,
     /// A saved header's time has yet to reach its `created_at`.
     Clock,
     /// Its turn, or a listing of its address's entries.
@@ -213,10 +215,20 @@ pub enum Refusal {
     },
     /// Only for a command: its journal has the id for another head or account.
     Elsewhere(Box<Scope>),
-    /// Only for a command or a whole batch: the address has only this much.
+    /// Only for a command: the address has only this much.
     TooLittle {
         has: u128,
     },
+    /// Only for a whole batch. There is at least one.
+    Uncovered(Vec<Shortfall>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shortfall {
+    pub pocket: Pocket,
+    /// What pending orders leave.
+    pub has: u128,
+    pub needs: u128,
 }
 
 impl Action {

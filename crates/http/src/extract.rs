@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
 use serde::de::DeserializeOwned;
+use serde_path_to_error::Segment;
 
 use crate::Connection;
 use crate::access::Admitted;
@@ -97,17 +98,27 @@ async fn read_body(max_bytes: usize, request: Request) -> Result<Body> {
 impl Body {
     /// Ignores the content type, so that a plain `curl -d` works. No body reads as `{}`.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        self.json_with_list(|problem, _| problem)
+    }
+
+    /// `blame` gets a mistake that lies within a list, with the index of its item.
+    pub fn json_with_list<T: DeserializeOwned>(
+        &self,
+        blame: impl FnOnce(Problem, usize) -> Problem,
+    ) -> Result<T> {
         let bytes: &[u8] = if self.0.is_empty() { b"{}" } else { &self.0 };
         serde_json::from_slice(bytes).map_err(|why| {
             // Tracking the path costs time, so only a bad body is read that way.
             let mut json = serde_json::Deserializer::from_slice(bytes);
-            let place = match serde_path_to_error::deserialize::<_, T>(&mut json) {
-                Err(at) if why.is_data() && at.path().iter().len() > 0 => {
-                    format!(", at `{}`", at.path())
-                }
-                _ => String::new(),
-            };
-            Problem::bad_request(format!("in the JSON body{place}: {why}"))
+            let found = serde_path_to_error::deserialize::<_, T>(&mut json).err();
+            let path = found.as_ref().map(|at| at.path());
+            let path = path.filter(|path| why.is_data() && path.iter().len() > 0);
+            let place = path.map(|path| format!(", at `{path}`")).unwrap_or_default();
+            let problem = Problem::bad_request(format!("in the JSON body{place}: {why}"));
+            match path.into_iter().flatten().find(|it| matches!(it, Segment::Seq { .. })) {
+                Some(&Segment::Seq { index }) => blame(problem, index),
+                _ => problem,
+            }
         })
     }
 }

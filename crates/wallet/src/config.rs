@@ -36,6 +36,9 @@ struct File {
     ledger_ca_file: Option<PathBuf>,
     #[serde(default)]
     read_all: bool,
+    /// Keeps a payment from a payee who does not look in this head. It is off because feeds, reports
+    /// and `keygen` show plain addresses, so that a refund to one is meant. Turn it on once all payees
+    /// hand out addresses that name the head. See `journal/decisions/the-wallets-defaults.md`.
     #[serde(default)]
     named_payees: bool,
     /// See [`headwater_book::Config::disowned`].

@@ -113,8 +113,8 @@ impl RemoteWallet {
                 Err(error) => {
                     let gone =
                         error.downcast_ref::<ApiError>().filter(|it| it.code == ErrorCode::Pruned);
-                    let onward = gone.and_then(|it| it.resume_from.clone());
-                    from = onward.filter(|onward| **onward != query[0].1).ok_or(error)?.into();
+                    let onward = gone.and_then(|it| it.resume_from.as_deref().cloned());
+                    from = onward.filter(|onward| *onward != query[0].1).ok_or(error)?;
                     continue;
                 }
             };

@@ -20,6 +20,9 @@ pub const STOPPED: &str = "this id will not be paid from now on, but it may have
 pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
      which only the main ledger can show: add --ledger";
 
+pub(crate) const NOT_SAVING: &str =
+    "no member is saving, as the head is stalled or closing, or none can be reached";
+
 pub(crate) const LONG_READ: &str = "reading every snapshot, so that no member can hide a payment, \
      would take over five minutes. If the member is your firm's own, mark it `own = true` \
      (--own-member). Or give a snapshot from before the key existed as `since` (--since), and for \
@@ -81,7 +84,7 @@ pub struct PaymentJson {
     other_payments: Vec<TransferId>,
     /// Why it failed, or the head's latest refusal while it is pending.
     code: Option<&'static str>,
-    message: String,
+    pub(crate) message: String,
 }
 
 #[skip_serializing_none]
@@ -162,6 +165,7 @@ pub(crate) fn describe(state: &State) -> (&'static str, Option<&'static str>, St
         State::Pending(delay) => {
             let code = match delay {
                 Delay::Head { answer, .. } => answer.and_then(answer_code),
+                Delay::Stall => Some("stalled"),
                 _ => None,
             };
             ("pending", code, format!("do not pay another way: {}", explain_delay(delay)))
@@ -183,10 +187,13 @@ pub(crate) fn describe(state: &State) -> (&'static str, Option<&'static str>, St
             ("stopped", None, STOPPED.into())
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => {
-            failed(Some("insufficient_funds"), &"the account has too little")
+            let why = "its payer had too little, or its whole batch was no longer covered";
+            failed(Some("insufficient_funds"), &why)
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::Expired), .. } => {
-            failed(Some("expired"), &"its `valid_until` has passed, or its offer's `until`")
+            let why =
+                "the main ledger's height has passed its `valid_until`, or its offer's `until`";
+            failed(Some("expired"), &why)
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::OfferGone), .. } => failed(
             Some("offer_gone"),
@@ -219,7 +226,8 @@ pub fn explain_delay(delay: Delay) -> String {
         Delay::Ledger => NEEDS_LEDGER,
         Delay::LongRead => LONG_READ,
         Delay::NextHead => "it came after this head had settled: send it to the wallet of the next head, with its `created_at`",
-        Delay::Clock => "it waits until the head's clock has reached its `created_at`",
+        Delay::Stall => return format!("it waits because {NOT_SAVING}"),
+        Delay::Clock => "it waits until the head's clock has reached its `created_at`, or the latest of its whole batch",
         Delay::Entries => "it waits for its turn, or for a list of what its account has",
         Delay::List => "it waits until the next block for others to share its list",
         Delay::Offer => "it waits for a member to say whether its offer is open",
@@ -342,6 +350,9 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             ErrorCode::InsufficientFunds,
             format!("the account has {has}: deposit more, or pay less"),
         ),
+        Refusal::Uncovered(_) => {
+            (ErrorCode::InsufficientFunds, "the batch's payers do not cover it".into())
+        }
         Refusal::Undated { settled_ms } => {
             let message = format!(
                 "{id} has no `created_at`, so it may have failed in the head before this one, which \

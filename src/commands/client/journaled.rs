@@ -2,11 +2,12 @@
 
 use anyhow::{Result, bail};
 use headwater_client::{Journal, Signed};
-use headwater_format::{Address, Answer, Asset, Entry, HeadId, Output};
+use headwater_format::{Address, Answer, Asset, Entry, HeadId, Output, Unit};
 use headwater_wallet::engine::{Action, Order, Refusal, Scope};
-use headwater_wallet::explain_refusal;
+use headwater_wallet::{Mistake, explain_refusal};
+use tokio::time::Instant;
 
-use super::{Member, PayerArgs, within};
+use super::{Member, PayerArgs, why_unpaid, with_advice, within};
 
 impl PayerArgs {
     /// The order's journal, and the order as that has it.
@@ -33,6 +34,31 @@ impl PayerArgs {
         let details = Journal::details_of(&self.journal_folder(head)?, id)?.unwrap_or_default();
         let rest = details.strip_suffix(&format!(", in head {head}"));
         Ok(rest.and_then(|rest| rest.rsplit_once(", from ")?.1.parse().ok()))
+    }
+
+    /// Fails with the mistake, unless an earlier run has begun this order.
+    pub async fn refuse_if_new(
+        &self,
+        member: &Member,
+        action: &Action,
+        mistake: Option<Mistake>,
+        out: crate::output::Output,
+    ) -> Result<()> {
+        let Some(mistake) = mistake else { return Ok(()) };
+        if self.journal_of(member.verifier.head(), action)?.0.recall()?.is_some() {
+            return Ok(());
+        }
+        if let Some(id) = self.id() {
+            let (look, patience) =
+                (self.request(id, action.clone()).to_look(), self.head_patience());
+            let book = self.engine(member, Instant::now() + patience, out).await?;
+            match book.run(vec![look], patience, |_| {}).await.map_err(with_advice)?.remove(0) {
+                Ok(_) => return Ok(()),
+                Err(Refusal::NotFound) => {}
+                reply => bail!(why_unpaid(id, &reply, &Unit::coin())),
+            }
+        }
+        bail!("this run paid nothing: {mistake}")
     }
 
     /// Whether a run with this id has paid the order, as far as the journal knows. Fails if that has

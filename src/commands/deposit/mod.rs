@@ -12,7 +12,7 @@ use headwater_format::{
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
-use headwater_wallet::Verifier;
+use headwater_wallet::{MOST_BLOCKS_AHEAD, Verifier};
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -46,7 +46,7 @@ pub struct Args {
     /// The address in the head to credit [default: the one that pays].
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
-    /// The main ledger's fee [default: what the last block needed, if that is below the amount and
+    /// The main ledger's fee, in the coin [default: what the last block needed, if that is below the amount and
     /// the head's dispute fee, or else the least].
     #[arg(long)]
     fee: Option<u64>,
@@ -276,6 +276,17 @@ async fn make(
     }
 }
 
+/// A deposit that the head does not take is locked until its deadline. Only a new one is checked, so
+/// that a rerun still follows an earlier one.
+fn blocks(option: &str, count: u32) -> Result<u64> {
+    ensure!(
+        u64::from(count) <= MOST_BLOCKS_AHEAD,
+        "{NOT_THIS_RUN}: {option} is a number of blocks, not a time or a height, and may be at most \
+         {MOST_BLOCKS_AHEAD}"
+    );
+    Ok(count.into())
+}
+
 async fn begin(
     order: &mut Order,
     journal: &Journal,
@@ -304,7 +315,7 @@ async fn begin(
                 .await?;
         }
         let tip = view.tip.height;
-        let heights = (tip + VALID_BLOCKS, tip + u64::from(deadline_blocks));
+        let heights = (tip + VALID_BLOCKS, tip + blocks("--deadline-blocks", deadline_blocks)?);
         let locking = async {
             let draft = purse.draft(manifest, *entry, heights, id.as_deref(), &view).await?;
             let transfer = purse.signed(draft);
@@ -348,8 +359,9 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             earlier
         }
         _ => {
-            let valid_until = view.tip.height + u64::from(args.valid_blocks);
-            let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
+            let valid_until = view.tip.height + blocks("--valid-blocks", args.valid_blocks)?;
+            let deadline = valid_until + blocks("--deadline-blocks", args.deadline_blocks)?;
+            let heights = (valid_until, deadline);
             let mut others = match args.payer.has_id() {
                 true => {
                     Journal::named_transfers(&args.payer.journal_folder(order.manifest.head_id())?)?

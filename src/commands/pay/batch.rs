@@ -1,15 +1,16 @@
 //! Paying every row of a file, once.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use headwater_client::Journal;
 use headwater_files::read_text_up_to;
 use headwater_format::{self as format, Address, Asset, TransferId, Unit};
-use headwater_wallet::Command;
 use headwater_wallet::engine::{Action, Order, Refusal, Reply, Report, Request, State};
+use headwater_wallet::{Command, Mistake};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
+use super::doubts::Doubt;
 use super::review::{Due, review};
 use super::sheet::{self, Row, total};
 use super::{File, Reading};
@@ -78,13 +79,15 @@ impl Row {
 
 pub fn read(File { path, reading, is_withdrawals, .. }: &File, unit: &Unit) -> Result<Vec<Row>> {
     let rows =
-        sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit).and_then(|rows| {
-            match rows.iter().find(|it| *is_withdrawals && it.to.plain().is_sub_account()) {
-                Some(Row { line, .. }) => {
-                    bail!("line {line} pays a sub-account, and the main ledger has none")
-                }
-                None => Ok(rows),
+        sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit).and_then(|mut rows| {
+            for Row { line, to, doubts, .. } in rows.iter_mut().filter(|_| *is_withdrawals) {
+                ensure!(
+                    !to.plain().is_sub_account(),
+                    "line {line} pays a sub-account, and the main ledger has none"
+                );
+                doubts.extend(Mistake::in_ledger_payee(*to).map(Doubt::Mistake));
             }
+            Ok(rows)
         });
     rows.with_context(|| format!("this run paid nothing: {}", path.display()))
 }

@@ -2,6 +2,7 @@
 //! book has its id: it then repeats a payment, or is in conflict with one.
 
 use anyhow::{Result, bail};
+use headwater_wallet::Mistake;
 
 use super::sheet::Row;
 
@@ -16,6 +17,7 @@ pub enum Doubt {
         line: usize,
     },
     RewrittenId,
+    Mistake(Mistake),
 }
 
 /// What the user vouches for.
@@ -65,6 +67,7 @@ impl Reading {
                          was run, go back to the file as it was. Remove a row that is a comment. In a new file, \
                          use ids such as pay-0041. Add --literal-ids only if no spreadsheet has ever saved it"
                     ),
+                    Doubt::Mistake(mistake) => bail!("line {line}: {mistake}"),
                     Doubt::SplitAmount | Doubt::RewrittenId => {}
                 }
             }

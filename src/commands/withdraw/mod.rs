@@ -8,7 +8,7 @@ use futures_util::TryFutureExt;
 use headwater_client::api::{ApiError, Condition, ErrorCode, WithdrawalProgress};
 use headwater_client::{Client, Error};
 use headwater_format::{self as format, Address, Entry, EntryId, HeadAddress, TransferId};
-use headwater_wallet::engine::Action;
+use headwater_wallet::{Mistake, engine::Action};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -32,7 +32,7 @@ pub struct Args {
     amount: Option<String>,
     #[command(flatten)]
     asset: AssetArg,
-    /// The main-ledger address to pay [default: the owner of --from, with no account key].
+    /// The plain address to pay on the main ledger [default: the owner of --from, unless that is a sub-account].
     /// If the head has replaced its key, its owner alone is paid.
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
@@ -128,6 +128,7 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         |to| format::Output { asset, to_main_ledger: true, ..format::Output::new(amount, to) };
     let order = args.payer.order(&member, to, output).await?;
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
+    args.payer.refuse_if_new(&member, &action, Mistake::in_withdrawal(from, args.to), out).await?;
     let before = unnumbered::header_before(&member, args.no_wait).await;
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
     out.progress(&payment.answer.message);

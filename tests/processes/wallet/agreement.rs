@@ -175,15 +175,19 @@ async fn all_records_of_random_orders_agree_also_after_a_move() {
         let reservation = Order { until: Some(1_000_000), ..order.clone() };
         let price = Some(Price { amount: dice.random_range(1..900), asset: price_asset });
         let swap = Order { price, ..reservation.clone() };
+        let withdrawal = Order { to: Some(to.plain().into()), ..order.clone() };
         let on = |made: Result<Report, _>| {
             Decision::new(format!("end-{step}"), made.unwrap().offer.unwrap())
         };
         let report = match step / 2 % 9 {
             0 => maker.pay(&order, by).await,
-            1 => maker.withdraw(&order, by).await,
+            1 => maker.withdraw(&withdrawal, by).await,
             2 => {
-                let bulk =
-                    |id| Order { id: format!("{id}-{step}"), bulk: Some(true), ..order.clone() };
+                let bulk = |id| Order {
+                    id: format!("{id}-{step}"),
+                    bulk: Some(true),
+                    ..withdrawal.clone()
+                };
                 let (one, two) = (bulk("one"), bulk("two"));
                 let (first, second) =
                     tokio::join!(maker.withdraw(&one, by), maker.withdraw(&two, by));

@@ -14,13 +14,13 @@ use crate::support::*;
 
 const TOKEN: &str = "/v1/sub-accounts/7/token";
 
-async fn ask(wallet: &Service, token: &str, method: Method, path: &str, body: &Value) -> Value {
+pub async fn ask(wallet: &Service, token: &str, method: Method, path: &str, body: &Value) -> Value {
     let api = Checker::of(OPENAPI, wallet.url.lock().unwrap().clone(), token.into());
     serde_json::from_str(&api.send(method, path, token, body.to_string()).await.1).unwrap()
 }
 
 /// Opens sub-account 7. Returns its token and the prefix of its ids.
-async fn customer(wallet: &Service) -> (String, String) {
+pub async fn customer(wallet: &Service) -> (String, String) {
     let is_done = |it: &Value| it["error"].is_null();
     wallet.until(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] }), is_done).await;
     let made = wallet.until(Method::POST, TOKEN, &json!({ "scope": "pay" }), is_done).await;
@@ -104,8 +104,7 @@ async fn a_customers_waiting_batches_get_only_its_share_of_room() {
     firm.net.pay(member(0), Output::new(10_000, firm.account.sub_account(7))).await.unwrap();
     // With no blocks, no withdrawal becomes final.
     firm.net.ledger_admin().unwrap().set_block_ms(600_000).await.unwrap();
-    let order =
-        |number| json!({ "id": format!("{prefix}{number}"), "kind": "withdrawal", "amount": "1" });
+    let order = |number| json!({ "id": format!("{prefix}{number}"), "kind": "withdrawal", "to": firm.payee, "amount": "1" });
     let batch = json!({ "payments": Vec::from_iter((0..10_000).map(order)) });
     let send = |_| Box::pin(ask(&firm, &token, Method::POST, "/v1/batches?wait_ms=60000", &batch));
     let (first, _, _waiting) = futures_util::future::select_all((0..16).map(send)).await;

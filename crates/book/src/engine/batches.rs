@@ -150,7 +150,11 @@ impl<R: Rows> Engine<R> {
                     return self.decide_batch(batch);
                 }
                 batch.read = Some((self.want_all_read(), pocket, listing));
-                return Ok(is_sure.then_some(Err(Refusal::TooLittle { has })));
+                let short = needs.iter().filter_map(|(&pocket, &needs)| {
+                    let has = has_left(&self.lines.purses[&pocket]);
+                    (has < needs).then_some(Shortfall { pocket, has, needs })
+                });
+                return Ok(is_sure.then(|| Err(Refusal::Uncovered(short.collect()))));
             }
         }
         let mut is_proven = true;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use headwater_format::Address;
+use headwater_format::{Address, Answer};
 use headwater_mutants::mutant;
 
 use super::lines::{Line, Open};
@@ -65,6 +65,21 @@ impl<R: Rows> Engine<R> {
                 None if *line == Line::Purse => Delay::Entries,
                 answer => Delay::Head { answer, is_ending_unpaid },
             },
+        };
+        let is_stalled = self.status.is_some_and(|it| !it.is_saving);
+        let delay = match delay {
+            Delay::CatchingUp | Delay::Clock | Delay::Entries | Delay::List | Delay::Offer
+                if is_stalled =>
+            {
+                Delay::Stall
+            }
+            // A command shows the transfer that it has sent, with the member's answer.
+            Delay::Head { answer: None | Some(Answer::Pending | Answer::Unknown), .. }
+                if is_stalled && !self.is_command =>
+            {
+                Delay::Stall
+            }
+            delay => delay,
         };
         let state = match task.verdict.filter(|_| mutant("wallet-tells-verdicts-unwritten")) {
             Some(why) => State::Ended { ending: Ending::Unpaid(why), snapshot: None, payout: None },

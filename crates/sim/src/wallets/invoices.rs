@@ -272,10 +272,10 @@ impl World {
             format!("wallet {wallet} answers a whole batch: {:.200}", format!("{outcome:?}"))
         });
         self.paths.reach_if(
-            matches!(outcome, Err(Refusal::TooLittle { .. })),
+            matches!(outcome, Err(Refusal::Uncovered(_))),
             "wallet: a whole batch is not covered",
         );
-        if matches!(outcome, Err(Refusal::TooLittle { .. })) && !self.wallets[wallet].is_command {
+        if matches!(outcome, Err(Refusal::Uncovered(_))) && !self.wallets[wallet].is_command {
             let read_through = self.engine(wallet).summary().read_through;
             let is_read = |it: &Paid| {
                 (it.head, it.snapshot <= read_through) == (self.head.id, true)
@@ -285,6 +285,15 @@ impl World {
                 .iter()
                 .any(|it| self.invoices.all[&it.id].paid.as_ref().is_some_and(is_read));
             require!(W2, !is_begun, "a batch is refused whole, and part of it is paid");
+        }
+        if let Err(Refusal::Uncovered(short)) = &outcome {
+            let orders = || requests.iter().filter_map(|it| it.action.order());
+            let is_true = |it: &Shortfall| {
+                let own = orders().filter(|order| order.pocket() == it.pocket);
+                it.has < it.needs && it.needs <= own.map(|order| u128::from(order.cost())).sum()
+            };
+            let names_them = !short.is_empty() && short.iter().all(is_true);
+            require!(W2, names_them, "a batch is refused for {short:?}");
         }
         let Ok(replies) = outcome else { return Ok(()) };
         self.paths.reach("wallet: a whole batch is taken");

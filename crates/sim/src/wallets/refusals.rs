@@ -56,6 +56,7 @@ impl World {
                 require!(W2, invoice.was_short, "{id} is refused, and its money is there");
                 self.wallets[wallet].is_command
             }
+            Refusal::Uncovered(_) => false,
             Refusal::NotFound => {
                 // Only the journal has `head_settled`, so damage can lose it.
                 let must_know = disk.ended.contains(id) && invoice.has_ended() && !may_lack;

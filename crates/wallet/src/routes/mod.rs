@@ -1,6 +1,8 @@
 //! The wallet's HTTP API. `docs/wallet-openapi.yaml` describes it.
 
 mod assets;
+mod causes;
+mod forms;
 mod holdings;
 mod lists;
 mod metrics;

@@ -16,12 +16,13 @@ use headwater_format::{
 use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
-use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
+use serde_with::skip_serializing_none;
 use tokio::time::{Duration, Instant};
 
+use super::forms::{Amount, Date, Height};
 use super::{ServiceState, bad};
 use crate::report::PaymentId;
-use crate::{Node, Time, callers, explain_refusal};
+use crate::{Mistake, Node, Time, callers, explain_refusal};
 
 const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -37,7 +38,6 @@ pub const PATHS: [(Kind, &str); 9] = [
     (Kind::Release, "/v1/reservations/release"),
 ];
 
-#[serde_as]
 #[skip_serializing_none]
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,16 +48,15 @@ pub struct OrderBody {
     account: Option<String>,
     sub: Option<NonZeroU32>,
     to: Option<HeadAddress>,
-    #[serde_as(as = "Option<DisplayFromStr>")]
-    amount: Option<NonZeroU64>,
+    amount: Option<Amount>,
     asset: Option<AssetName>,
     price: Option<PriceBody>,
-    until: Option<u64>,
+    until: Option<Height>,
     offer: Option<Box<ShownOffer>>,
     #[serde(default)]
     reference: String,
-    valid_until: Option<u64>,
-    created_at: Option<Time>,
+    valid_until: Option<Height>,
+    created_at: Option<Date>,
     bulk: Option<bool>,
     /// From the partner: the id of the link that made the customer's token which ordered this.
     ordered_by: Option<String>,
@@ -77,12 +76,10 @@ enum AssetName {
     Number(u32),
 }
 
-#[serde_as]
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PriceBody {
-    #[serde_as(as = "DisplayFromStr")]
-    amount: NonZeroU64,
+    amount: Amount,
     asset: Option<AssetName>,
 }
 
@@ -163,7 +160,7 @@ impl ServiceState {
     }
 
     async fn look_up(&self, grant: &Grant, order: &OrderBody, deadline: Instant) -> Result<Reply> {
-        let created_at_ms = order.created_at.map(|it| it.0);
+        let created_at_ms = order.created_at.map(|Date(time)| time.0);
         let look = [Request { created_at_ms, ..Request::new(order.id.0.clone(), Action::Look) }];
         Ok(self.settle(grant, &look, deadline).await?.remove(0))
     }
@@ -197,12 +194,13 @@ impl ServiceState {
         Ok(())
     }
 
+    /// With the error that refuses it if its id is new. See [`Self::refusals`].
     pub(super) fn order(
         &self,
         (grant, headers): (&Grant, &HeaderMap),
         mut body: OrderBody,
         kind: Kind,
-    ) -> Result<Request> {
+    ) -> Result<(Request, Option<Problem>)> {
         body.refuse_strays(kind)?;
         if body.reference.len() > MAX_REFERENCE_BYTES {
             return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
@@ -212,6 +210,10 @@ impl ServiceState {
             true => self.ending(grant, &body, kind, reference)?,
             false => self.spending(grant, &body, kind, reference)?,
         };
+        // The partner has taken it, and has told its caller that it is pending.
+        let is_handed_over = grant.accounts().is_none()
+            && (body.ordered_with.is_some() || headers.contains_key(callers::HEADER));
+        let mistake = if is_handed_over { None } else { self.mistake_in(&body, &order) };
         let handed = body.ordered_by.as_deref().map(|id| {
             let id = SeriesId::read(id).filter(|_| grant.accounts().is_none());
             id.ok_or_else(|| bad("`ordered_by` is only for the wallet's partner"))
@@ -231,18 +233,74 @@ impl ServiceState {
             None if pays_owner => Action::PayOwner(order),
             None => Action::Pay(order),
         };
-        let created_at_ms = body.created_at.map(|time| time.0);
-        Ok(Request {
+        let created_at_ms = body.created_at.map(|Date(time)| time.0);
+        let request = Request {
             id: body.id.0,
             action,
             created_at_ms,
-            valid_until: body.valid_until,
+            valid_until: body.valid_until.map(|it| it.0),
             is_bulk: body.bulk == Some(true),
             token,
             senders,
             arrived_ms: Some(Time::now().0),
             only_asks: false,
-        })
+        };
+        Ok((request, mistake))
+    }
+
+    fn mistake_in(&self, body: &OrderBody, order: &Order) -> Option<Problem> {
+        let of_payee = match order.output.to_main_ledger {
+            true => Mistake::in_withdrawal(order.from, body.to),
+            false => (self.named_payees && body.to.is_some_and(|it| it == it.plain().into()))
+                .then_some(Mistake::UnnamedPayee),
+        };
+        if let Some(mistake) = of_payee {
+            return Some(bad(mistake.to_string()));
+        }
+        let heights = [("until", body.until), ("valid_until", body.valid_until)];
+        let far_from = |present| {
+            heights
+                .iter()
+                .find_map(|(field, it)| Mistake::in_height(field, it.map(|it| it.0), present))
+        };
+        far_from(0)?;
+        // Another firm's word will do, as a lie can only refuse an order or leave it unchecked.
+        let said = self.core.members.link.borrow().ledger_height;
+        let Some(tip) = self.ledger_height().or(said) else {
+            let message = "the wallet has yet to learn the main ledger's height, by which it checks \
+                           `until` and `valid_until`: send it again later";
+            return Some(Problem::new(ErrorCode::NotReady, message));
+        };
+        far_from(tip.saturating_sub(FINALITY_BLOCKS)).map(|it| bad(it.to_string()))
+    }
+
+    /// For each of these orders with its mistake, the error that refuses it. None if its id is in use.
+    pub(super) async fn refusals(
+        &self,
+        grant: &Grant,
+        mistaken: Vec<(&Request, Problem)>,
+    ) -> Result<Vec<Option<Problem>>> {
+        if mistaken.is_empty() {
+            return Ok(Vec::new());
+        }
+        let looks = Vec::from_iter(mistaken.iter().map(|it| it.0.to_look()));
+        let replies = self.settle(grant, &looks, Instant::now()).await?;
+        let judge = |((request, mistake), reply): ((&Request, Problem), Reply)| {
+            // Of other ids, a limited token may know only its own accounts'.
+            let may_know = |first: Option<&Order>| {
+                grant.may_create(&request.id) || first.is_some_and(|it| grant.covers(&it.from))
+            };
+            match reply {
+                Ok(report) => (!may_know(report.order.as_ref())).then_some(mistake),
+                Err(Refusal::Conflict(first)) => (!may_know(Some(&first))).then_some(mistake),
+                Err(Refusal::NotFound) => Some(mistake),
+                Err(Refusal::HistoryGone { .. }) if !may_know(None) => Some(mistake),
+                Err(unsure) => {
+                    Some(self.explain(grant, &request.id, std::slice::from_ref(request), &unsure))
+                }
+            }
+        };
+        Ok(mistaken.into_iter().zip(replies).map(judge).collect())
     }
 
     fn require_former(&self, grant: &Grant, former: Address, present: Address) -> Result<()> {
@@ -265,30 +323,23 @@ impl ServiceState {
         let (_, from) = self.address(grant, body.account.as_deref(), body.sub)?;
         let to_main_ledger = kind == Kind::Withdrawal;
         let address = self.payee(body.to, to_main_ledger.then_some(from))?;
-        let amount = body.amount.ok_or_else(|| bad("missing field `amount`"))?.get();
+        let amount = body.amount.ok_or_else(|| bad("missing field `amount`"))?.0.get();
         let money = Entry { amount, address, asset: self.asset(body, &body.asset)? };
         let price = match (kind, &body.price) {
             (Kind::Offer, None) => {
                 return Err(bad("an offer needs `price`, with its `amount` and `asset`"));
             }
             (Kind::Offer, Some(it)) => {
-                Some(Price { asset: self.asset(body, &it.asset)?, amount: it.amount.get() })
+                Some(Price { asset: self.asset(body, &it.asset)?, amount: it.amount.0.get() })
             }
             (Kind::Reservation, _) => None,
             _ => return Ok(Order::new(from, Output { reference, to_main_ledger, ..money.into() })),
         };
-        let offer = Offer { taker: address, price, until: body.until };
+        let offer = Offer { taker: address, price, until: body.until.map(|it| it.0) };
         Order::offering(Entry { address: from, ..money }, offer, reference).map_err(bad)
     }
 
     fn payee(&self, to: Option<HeadAddress>, withdrawer: Option<Address>) -> Result<Address> {
-        if self.named_payees && withdrawer.is_none() && to.is_some_and(|it| it == it.plain().into())
-        {
-            return Err(bad(
-                "`to` names no head, so its owner may have no node in this one: ask the payee for \
-                 an address that does",
-            ));
-        }
         let to = to.map(|to| self.core.members.verifier.known_payee(to)).transpose();
         let to = to.map_err(|why| bad(format!("`to`: {why}")))?;
         // An account key is hot. It should not be able to spend what has left the head.
@@ -312,7 +363,7 @@ impl ServiceState {
         })?;
         let offered =
             shown.terms(&self.manifest_for(body)).map_err(|why| bad(format!("`offer`: {why}")))?;
-        let part = body.amount.map(NonZeroU64::get);
+        let part = body.amount.map(|it| it.0.get());
         let order = Order::ending(offered, kind, part, reference).map_err(bad)?;
         // A maker can ask for anything.
         self.asset(body, &Some(AssetName::Number(order.output.asset.0)))?;
@@ -348,7 +399,7 @@ impl ServiceState {
         let (kind, Order { from, output, takes }) = (order.kind(), order);
         let name = |it: Asset| (!it.is_coin()).then_some(AssetName::Number(it.0));
         let price = |it: Price| {
-            Some(PriceBody { amount: NonZeroU64::new(it.amount)?, asset: name(it.asset) })
+            Some(PriceBody { amount: Amount(NonZeroU64::new(it.amount)?), asset: name(it.asset) })
         };
         let (made, spends) = (output.offer.as_deref(), takes.is_none());
         let to = made.map_or(output.address, |it| it.taker).named(self.core.members.head);
@@ -358,14 +409,16 @@ impl ServiceState {
             account: self.name_of(*from).filter(|_| spends).cloned(),
             sub: NonZeroU32::new(from.number).filter(|_| spends),
             to: spends.then_some(to),
-            amount: NonZeroU64::new(output.amount).filter(|_| spends || kind == Kind::Capture),
+            amount: NonZeroU64::new(output.amount)
+                .map(Amount)
+                .filter(|_| spends || kind == Kind::Capture),
             asset: name(output.asset).filter(|_| spends),
             price: made.and_then(|it| price(it.price?)),
-            until: made.and_then(|it| it.until),
+            until: made.and_then(|it| it.until).map(Height),
             offer: takes.as_ref().map(|it| ShownOffer::new(**it, &self.manifest()).into()),
             reference: String::from_utf8_lossy(&output.reference).into(),
-            valid_until: task.valid_until,
-            created_at: task.created_at_ms.map(Time),
+            valid_until: task.valid_until.map(Height),
+            created_at: task.created_at_ms.map(Time).map(Date),
             bulk: task.is_bulk.then_some(true),
             ordered_by: task.token.map(SeriesId::text),
             ordered_with: None,

@@ -1,12 +1,12 @@
 //! Paying, withdrawing, cancelling and asking. Every report is a 200, so that no HTTP status can be
 //! mistaken for a failed payment.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
-use headwater_book::{Action, Kind, Order, Refusal, Reply, Request, Rest, Sender};
+use headwater_book::{Action, Delay, Kind, Order, Refusal, Reply, Request, Rest, Sender};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
@@ -16,10 +16,10 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::causes::{BARRED, at, may_know};
 use super::order_body::{OrderBody, PATHS};
-use super::{Caller, Routes, ServiceState, Shared, stopping, unreadable};
+use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
 use crate::core::{Ticket, Wallet};
-use crate::report::explain_missing_date;
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
@@ -104,7 +104,11 @@ pub fn routes() -> Routes {
                         body: Body| {
                 let mut order = body.json()?;
                 service.prepare(&grant, std::slice::from_mut(&mut order)).await?;
-                let request = service.order((&grant, &headers), order, kind)?;
+                let (request, mistake) = service.order((&grant, &headers), order, kind)?;
+                let mistaken = Vec::from_iter(mistake.map(|it| (&request, it)));
+                if let Some(refusal) = service.refusals(&grant, mistaken).await?.pop().flatten() {
+                    return Err(refusal);
+                }
                 service.take(&grant, request, query.wait_ms).await
             },
         )
@@ -154,19 +158,20 @@ async fn batch(
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let connection = Connection::of(request.extensions()).clone();
-    let BatchBody { mut payments, whole, rest } =
-        Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
+    let BatchBody { mut payments, whole, rest } = (Body::up_to(MAX_BATCH_BYTES, request).await?)
+        .json_with_list(|Problem(error), index| error.about(index).into())?;
     let _room = service.room_for(&connection, payments.len())?;
     service.prepare(&grant, &mut payments).await?;
-    let (mut requests, mut ids) = (Vec::new(), HashSet::new());
+    let (mut requests, mut mistakes, mut ids) = (Vec::new(), Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
-        let at = |code, why: &str| Problem::new(code, format!("at `payments[{index}]`: {why}"));
         if !ids.insert(body.id.0.clone()) {
-            return Err(at(ErrorCode::BadRequest, "an earlier payment has the same `id`"));
+            return Err(at(index)(bad("an earlier payment has the same `id`")));
         }
         let kind = body.kind.unwrap_or(Kind::Payment);
-        let request = service.order((&grant, &headers), body, kind);
-        requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
+        let (request, mistake) =
+            service.order((&grant, &headers), body, kind).map_err(at(index))?;
+        requests.push(request);
+        mistakes.extend(mistake.map(|it| (index, it)));
     }
     if rest.is_some() && !whole {
         return Err(Problem::new(ErrorCode::BadRequest, "only a `whole` batch has a `rest`"));
@@ -174,6 +179,10 @@ async fn batch(
     if rest.is_some() && grant.accounts().is_some() {
         return Err(Problem::new(ErrorCode::BadRequest, "`rest` is only for the wallet's partner"));
     }
+    let mut refused = service.refused_rows(&grant, &requests, mistakes, whole).await?;
+    let ids = Vec::from_iter(requests.iter().map(|it| it.id.clone()));
+    let rows = requests.into_iter().enumerate().filter(|(index, _)| !refused.contains_key(index));
+    let (indexes, requests): (Vec<_>, Vec<_>) = rows.unzip();
     let is_admitted = service.admit(&grant, &requests, whole).await?;
     if whole {
         if is_admitted.contains(&false) {
@@ -183,26 +192,26 @@ async fn batch(
         }
         service.take_whole(&grant, (&requests, rest), Instant::now() + wait).await?;
     }
-    let admitted = requests.iter().zip(&is_admitted).filter(|it| *it.1).map(|it| it.0.clone());
-    let admitted: Vec<_> = admitted.collect();
+    let mut admitted = Vec::new();
+    for ((index, request), is_admitted) in indexes.into_iter().zip(requests).zip(is_admitted) {
+        match is_admitted {
+            true => admitted.push(request),
+            false => _ = refused.insert(index, Problem::rate_limited("transfers_per_s")),
+        }
+    }
     let replies = service.settle(&grant, &admitted, Instant::now() + wait).await?;
     // As an error, so that a caller with the partner's URL turns to that. For a whole batch, that
     // error would say that it was not taken.
     if !whole && replies.contains(&Err(Refusal::StandingBy)) {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
     }
-    let mut replies = replies.into_iter();
-    let item = |(request, is_admitted): (Request, bool)| {
-        let reply = is_admitted
-            .then(|| replies.next())
-            .flatten()
-            .ok_or_else(|| Problem::rate_limited("transfers_per_s"));
-        match reply.and_then(|reply| service.show(&grant, &request, reply)) {
-            Ok(report) => BatchItem::Report(report.into()),
-            Err(Problem(error)) => BatchItem::Refused { id: request.id, error },
-        }
+    let mut shown = admitted.iter().zip(replies).map(|(it, reply)| service.show(&grant, it, reply));
+    let item = |(index, id)| match refused.remove(&index).map(Err).or_else(|| shown.next()) {
+        Some(Ok(report)) => BatchItem::Report(report.into()),
+        Some(Err(Problem(error))) => BatchItem::Refused { id, error },
+        None => unreachable!("each order is refused or admitted"),
     };
-    Ok(Json(BatchReport { payments: requests.into_iter().zip(is_admitted).map(item).collect() }))
+    Ok(Json(BatchReport { payments: ids.into_iter().enumerate().map(item).collect() }))
 }
 
 pub fn reads() -> Routes {
@@ -226,6 +235,26 @@ impl IdQuery {
 }
 
 impl ServiceState {
+    /// A mistake refuses its batch. But one that has been taken shows a batch that is sent again,
+    /// whose other orders must still get their reports.
+    async fn refused_rows(
+        &self,
+        grant: &Grant,
+        batch: &[Request],
+        mistakes: Vec<(usize, Problem)>,
+        is_whole: bool,
+    ) -> Result<BTreeMap<usize, Problem>> {
+        let (indexes, mistaken): (Vec<_>, Vec<_>) =
+            mistakes.into_iter().map(|(index, it)| (index, (&batch[index], it))).unzip();
+        let refusals = self.refusals(grant, mistaken).await?;
+        let goes_on = !is_whole && refusals.iter().any(Option::is_none);
+        let mut refused = indexes.into_iter().zip(refusals).filter_map(|it| Some((it.0, it.1?)));
+        match goes_on {
+            true => Ok(refused.collect()),
+            false => refused.next().map_or(Ok(BTreeMap::new()), |(index, it)| Err(at(index)(it))),
+        }
+    }
+
     /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
     /// sent again would never get past its first ones.
     async fn admit(&self, grant: &Grant, orders: &[Request], is_whole: bool) -> Result<Vec<bool>> {
@@ -250,9 +279,14 @@ impl ServiceState {
     ) -> Result<()> {
         let (creatable, others): (Vec<_>, Vec<_>) =
             orders.iter().cloned().partition(|it| self.may_create(grant, it));
+        let require_report = |order: &Request, reply| {
+            let index =
+                || orders.iter().position(|it| it.id == order.id).expect("it is one of them");
+            self.show(grant, order, reply).map(drop).map_err(|error| at(index())(error))
+        };
         for (order, reply) in others.iter().zip(self.settle(grant, &others, Instant::now()).await?)
         {
-            self.show(grant, order, reply)?;
+            require_report(order, reply)?;
         }
         let deadline = deadline.max(Instant::now() + WHOLE_PATIENCE);
         let refusal = loop {
@@ -263,11 +297,8 @@ impl ServiceState {
                 Err(refusal) => break refusal,
             }
         };
-        if let Refusal::TooLittle { has } = refusal {
-            let message = format!(
-                "this request took no id, as an account has only {has} for its part of the batch"
-            );
-            return Err(Problem::new(ErrorCode::InsufficientFunds, message));
+        if let Refusal::Uncovered(short) = &refusal {
+            return Err(self.explain_shortfalls(orders, short));
         }
         if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
             // Finds the order to blame.
@@ -275,21 +306,11 @@ impl ServiceState {
             let found = self.core.request(looks.collect()).await.ok_or_else(stopping)?;
             for (order, Ticket { reply, .. }) in creatable.iter().zip(found) {
                 if reply != Err(Refusal::NotFound) {
-                    self.show(grant, order, reply)?;
+                    require_report(order, reply)?;
                 }
             }
         }
-        Err(self.explain("an id of the batch", &creatable, &refusal))
-    }
-
-    fn explain(&self, id: &str, requests: &[Request], refusal: &Refusal) -> Problem {
-        let lacks_date = requests.iter().any(|it| it.created_at_ms.is_none());
-        Problem(match refusal {
-            Refusal::Settled if lacks_date => {
-                explain_missing_date(id, self.core.members.verifier.settled_ms())
-            }
-            refusal => explain_refusal(id, refusal),
-        })
+        Err(self.explain(grant, "an id of the batch", &creatable, &refusal))
     }
 
     /// An order that fails this is still answered if the wallet has its id.
@@ -350,10 +371,16 @@ impl ServiceState {
                  `id_prefix`: ask the wallet's operator for yours",
             ),
             Refusal::NotFound if !grant.may_create(id) => Problem::beyond_accounts(),
-            refusal => self.explain(id, std::slice::from_ref(request), &refusal),
+            refusal => self.explain(grant, id, std::slice::from_ref(request), &refusal),
         })?;
         report.order.iter().try_for_each(|order| grant.require_account(&order.from))?;
-        Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier)?)
+        let mut shown = PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier)?;
+        if let headwater_book::State::Pending(Delay::Barred(bar)) = report.state
+            && !may_know(grant, bar)
+        {
+            shown.message = format!("do not pay another way: {BARRED}");
+        }
+        Ok(shown)
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.
