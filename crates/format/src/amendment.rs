@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Asset, Certificate, Hash, HeadId, Header, HeaderVersion, PublicKey};
+use crate::version::is_default;
+use crate::{Asset, Certificate, Hash, HeadId, Header, HeaderVersion, Life, PublicKey};
 
 /// Where an amended manifest stands. Anyone can write this, so only the ledger, or the
 /// manifest's own hash from a trusted source, shows that the head has such a manifest.
@@ -17,6 +18,10 @@ pub struct Amends {
     pub edition: u32,
     /// The funds keys of that first manifest, in its order.
     pub founders: Vec<PublicKey>,
+    /// In a manifest's bytes it comes last, and only after the first life.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub life: Life,
 }
 
 /// A seal's word that its member is ready for a new manifest.

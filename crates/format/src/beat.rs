@@ -5,6 +5,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::certificate::hold_digest;
@@ -17,7 +18,10 @@ use crate::{
 pub(crate) const FIRST_VERSION_IN_BEATS: u8 = 3;
 
 /// Names a header.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
 pub struct HeaderRef {
     pub number: u64,
     pub hash: Hash,
@@ -135,11 +139,11 @@ impl<const DIGESTS: usize> BeatSignature<DIGESTS> {
 
     /// Next to its part it has no tag, because that part's `version` says whether digests follow.
     pub(crate) fn write(&self, version: u8, writer: &mut impl io::Write) -> io::Result<()> {
-        self.signature.serialize(writer)?;
+        BorshSerialize::serialize(&self.signature, writer)?;
         if version < FIRST_VERSION_IN_BEATS {
             return Ok(());
         }
-        self.beside.unwrap_or([Hash::default(); DIGESTS]).serialize(writer)
+        BorshSerialize::serialize(&self.beside.unwrap_or([Hash::default(); DIGESTS]), writer)
     }
 
     pub(crate) fn read(version: u8, reader: &mut impl io::Read) -> io::Result<Self> {
@@ -153,7 +157,7 @@ impl<const DIGESTS: usize> BeatSignature<DIGESTS> {
         version: u8,
         writer: &mut impl io::Write,
     ) -> io::Result<()> {
-        (all.len() as u32).serialize(writer)?;
+        BorshSerialize::serialize(&(all.len() as u32), writer)?;
         all.iter().try_for_each(|it| it.write(version, writer))
     }
 

@@ -59,6 +59,10 @@ pub enum BadCertificate {
          trust those keys"
     )]
     FormerMembers,
+    #[error(
+        "the head was settled on an earlier snapshot and went on from there, so this one is undone"
+    )]
+    Undone,
 }
 
 impl Certificate {
@@ -82,6 +86,9 @@ impl Certificate {
 
     /// Likewise, but leaves the signatures for a batch. `head` is the manifest's id.
     pub fn claims(&self, head: HeadId, manifest: &Manifest) -> Result<Vec<Claim>, BadCertificate> {
+        if manifest.has_undone(self.header.edition(), || self.header.reference()) {
+            return Err(BadCertificate::Undone);
+        }
         let manifest = manifest.at(self.header.edition());
         let (header, members) = (&self.header, manifest.members.len());
         // A head's id is the hash of its first manifest, which spares hashing that one again.

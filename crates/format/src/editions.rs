@@ -1,7 +1,9 @@
 //! A head's manifests, one after another, and what one may change of the one before.
 
+use headwater_mutants::mutant;
+
 use crate::limits::MAX_EDITIONS;
-use crate::{Amends, Hash, Manifest, MemberKeys, PublicKey};
+use crate::{Amends, Hash, Life, Manifest, MemberKeys, PublicKey};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadAmendment {
@@ -17,7 +19,7 @@ pub enum BadAmendment {
     NobodyStays,
     #[error(
         "member {0} has a key that was another member's or had another use, a head key that has been \
-         replaced, or a new fuel key without a new head key"
+         replaced, a key that a stay has paid out, or a new fuel key without a new head key"
     )]
     UsedKey(usize),
 }
@@ -25,12 +27,14 @@ pub enum BadAmendment {
 impl Manifest {
     /// The manifest that would replace this one, with nothing changed yet.
     pub fn amended(&self) -> Self {
-        Self { version: 2, amends: Some(Box::new(self.next_amends())), ..self.clone() }.after(self)
+        let next = Self { amends: Some(Box::new(self.next_amends())), ..self.clone() };
+        Self { version: next.version_needed(), ..next }.after(self)
     }
 
     pub(crate) fn next_amends(&self) -> Amends {
         let (head, previous, founders) = (self.head_id(), self.hash(), self.founders());
-        Amends { head, previous, edition: self.edition().saturating_add(1), founders }
+        let life = if self.is_of_first_life() { Life::First } else { Life::Continues(self.life()) };
+        Amends { head, previous, edition: self.edition().saturating_add(1), founders, life }
     }
 
     /// Without [`Self::earlier`], as the main ledger takes it.
@@ -121,6 +125,10 @@ impl Manifest {
     /// A key names one member and one use for the head's whole life, and a head key that has gone
     /// may have been stolen.
     fn has_used(&self, keys: &MemberKeys) -> bool {
+        let was_paid_out = self.paid_out().any(|it| it.funds == keys.funds);
+        if was_paid_out && !mutant("paid-out-keys-rejoin") {
+            return true;
+        }
         self.editions().flat_map(|it| &it.members).any(|card| {
             let (old, new) = (card.keys.all(), keys.all());
             let has_moved = |role: usize| {

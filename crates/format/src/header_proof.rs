@@ -147,20 +147,23 @@ impl SignedLink {
     ) -> Result<(Place, &'a Manifest), BadReceipt> {
         let Self { header, signatures } = self;
         let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
-        let manifest = header.manifest_among(manifest).filter(|_| certified.head == head);
+        let signers = header.manifest_among(manifest).filter(|_| certified.head == head);
         let unknown = match certified.head == head && header.version_number() > Some(2) {
             true => BadReceipt::LaterManifest,
             false => BadCertificate::OtherHead.into(),
         };
-        let manifest = manifest.ok_or(unknown)?;
-        if signatures.len() != manifest.members.len() {
+        let signers = signers.ok_or(unknown)?;
+        if manifest.has_undone(signers.edition(), || certified.into()) {
+            return Err(BadCertificate::Undone.into());
+        }
+        if signatures.len() != signers.members.len() {
             return Err(BadCertificate::MemberCount.into());
         }
         let version = header.version_number().ok_or(BadReceipt::Links)?;
-        if !all_valid(&header_claims((head, certified.hash), version, signatures, manifest)?) {
+        if !all_valid(&header_claims((head, certified.hash), version, signatures, signers)?) {
             return Err(BadCertificate::Signature.into());
         }
-        Ok((certified, manifest))
+        Ok((certified, signers))
     }
 }
 

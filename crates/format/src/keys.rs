@@ -16,6 +16,7 @@ pub enum Domain {
     Link,
     Beat,
     Time,
+    Stay,
 }
 
 impl Domain {
@@ -29,6 +30,7 @@ impl Domain {
             Self::Link => "headwater/link",
             Self::Beat => "headwater/beat",
             Self::Time => "headwater/time",
+            Self::Stay => "headwater/stay",
         }
     }
 }

@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use headwater_mutants::mutant;
+
 use crate::{HeadView, Header, Manifest};
 
 /// Nodes, watchtowers, wallets and commands each keep one, and ask it at every use: a copy that is
@@ -66,9 +68,14 @@ impl KnownManifest {
     /// Takes `manifest` as agreed, and its edition `in_force` as signed under. Anyone can write a
     /// later manifest, so it must come from the ledger, from a certificate of all the trusted keys,
     /// or from [`Self::proven`] as it was stored. A given manifest that it contradicts is dropped.
+    ///
+    /// It leads into no life that has not been given or [entered](Self::enter). A stay that a
+    /// rollback has erased bears all its signatures too.
     pub fn prove(&mut self, manifest: &Manifest, in_force: u32) -> bool {
-        let is_later =
-            manifest.edition() > self.proven.edition() && manifest.includes(&self.proven);
+        let knows_life = || self.newest().editions().any(|it| it.life() == manifest.life());
+        let is_later = manifest.edition() > self.proven.edition()
+            && manifest.includes(&self.proven)
+            && (knows_life() || mutant("stay-proven-by-keys"));
         if is_later {
             self.proven = Arc::new(manifest.clone());
             self.given.take_if(|given| !given.includes(manifest) && !manifest.includes(given));
@@ -80,6 +87,22 @@ impl KnownManifest {
             self.given.take_if(|given| given.edition() <= signed.edition());
         }
         is_later || has_turned
+    }
+
+    /// Goes on in the life of `manifest`, which must come from a final block, or from
+    /// [`Self::proven`] as it was stored. Lying stayers can sign anything there, so only those whose
+    /// owner has stayed may call it. It replaces an announced manifest, which a rollback has erased.
+    pub fn enter(&mut self, manifest: &Manifest) -> bool {
+        let first = manifest.stays().next_back().map_or(0, |(first, _)| first.edition());
+        let is_later = first > self.in_force.edition() && manifest.includes(&self.in_force);
+        if is_later {
+            self.in_force = Arc::new(manifest.through(first));
+            if !self.proven.includes(&self.in_force) {
+                self.proven = self.in_force.clone();
+            }
+            self.given.take_if(|it| it.edition() <= first || !it.includes(&self.in_force));
+        }
+        is_later
     }
 
     /// Takes what the ledger shows.

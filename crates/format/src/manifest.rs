@@ -9,7 +9,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::limits::{MAX_ASSETS, MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
 use crate::{
-    Amends, BadUnit, Claim, Domain, Hash, HeadAsset, HeadId, LedgerId, PublicKey, SecretKey,
+    Amends, BadUnit, Claim, Domain, Hash, HeadAsset, HeadId, LedgerId, Life, PublicKey, SecretKey,
     Signature, all_valid, hash_of,
 };
 
@@ -105,7 +105,7 @@ impl Default for Terms {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
-    /// 1, or 2 if it has any of the fields after `members`.
+    /// 1, or 2 if it has any of the fields after `members`, or 3 after the head's first life.
     pub version: u8,
     pub ledger: LedgerId,
     /// Tells apart heads of the same members.
@@ -129,18 +129,25 @@ impl BorshSerialize for Manifest {
         let Self { version, ledger, nonce, terms, members, amends, assets, earlier: _ } = self;
         BorshSerialize::serialize(&(version, ledger, nonce, terms, members), writer)?;
         // The hash must cover every field, even of a manifest with the wrong version.
-        if self.version.max(self.version_needed()) > 1 {
+        let version = self.version.max(self.version_needed());
+        if version > 1 {
             BorshSerialize::serialize(&(amends, assets), writer)?;
         }
-        Ok(())
+        match amends {
+            Some(amends) if version > 2 => BorshSerialize::serialize(&amends.life, writer),
+            _ => Ok(()),
+        }
     }
 }
 
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, ledger, nonce, terms, members) = <_>::deserialize_reader(reader)?;
-        let (amends, assets) =
+        let (mut amends, assets): (Option<Box<Amends>>, _) =
             if version > 1 { <_>::deserialize_reader(reader)? } else { <_>::default() };
+        if let Some(amends) = amends.as_mut().filter(|_| version > 2) {
+            amends.life = <_>::deserialize_reader(reader)?;
+        }
         Ok(Self { version, ledger, nonce, terms, members, amends, assets, earlier: Vec::new() })
     }
 }
@@ -215,8 +222,9 @@ impl Manifest {
         if self.amends.is_none() { Ok(self) } else { Err(BadManifest::NotFirst) }
     }
 
-    fn version_needed(&self) -> u8 {
-        1 + u8::from(self.amends.is_some() || !self.assets.is_empty())
+    pub(crate) fn version_needed(&self) -> u8 {
+        let has_more = self.amends.is_some() || !self.assets.is_empty();
+        1 + u8::from(has_more) + u8::from(!self.is_of_first_life())
     }
 
     /// The member whose head key this is.
@@ -232,7 +240,9 @@ impl Manifest {
     pub fn check(&self) -> Result<(), BadManifest> {
         let mut pairs = self.editions().zip(self.editions().skip(1));
         let is_next = |(old, new): (&Self, &Self)| {
-            old.earlier.is_empty() && new.amends.as_deref() == Some(&old.next_amends())
+            let mut next = old.next_amends();
+            next.life = new.beginning().cloned().map_or(next.life, Life::Begins);
+            old.earlier.is_empty() && new.amends.as_deref() == Some(&next)
         };
         if self.first().amends.is_some() || !pairs.all(is_next) {
             return Err(BadManifest::Earlier);

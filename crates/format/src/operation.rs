@@ -4,11 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amounts, Asset, Certificate, DepositId, Entry, HeadId, Header, Link, List, ListRef,
-    Manifest, Page, PublicKey, Rekey,
+    Address, Amounts, Asset, Certificate, DepositId, Entry, HeadId, Header, LifeId, Link, List,
+    ListRef, Manifest, Page, PublicKey, Rekey, Stay,
 };
 
-/// An operation with a certificate is for the head that its header names.
+/// An operation with a certificate is for the head that its header names. Where `head` is a
+/// [`LifeId`], the operation is for that life alone, so it cannot be replayed in a later one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
@@ -29,7 +30,7 @@ pub enum Operation {
     },
     /// `by` is a member's head or funds key, and must witness the transfer.
     Close {
-        head: HeadId,
+        head: LifeId,
         by: PublicKey,
         certificate: Option<Certificate>,
     },
@@ -38,11 +39,11 @@ pub enum Operation {
     },
     /// Before the window is over, it needs a certificate marked `last`.
     Settle {
-        head: HeadId,
+        head: LifeId,
         last: Option<Certificate>,
     },
     Fanout {
-        head: HeadId,
+        head: LifeId,
         page: Page,
     },
     /// On the main ledger, only as a [`Rekey::revocation`].
@@ -59,11 +60,15 @@ pub enum Operation {
         number: u64,
         list: List,
     },
+    Stay(Box<Stay>),
 }
 
 impl Operation {
     pub fn is_dispute(&self) -> bool {
-        matches!(self, Self::Close { .. } | Self::Contest { .. } | Self::Settle { .. })
+        matches!(
+            self,
+            Self::Close { .. } | Self::Contest { .. } | Self::Settle { .. } | Self::Stay(_)
+        )
     }
 
     /// What the transfer's inputs must cover besides its outputs and fee.
@@ -107,7 +112,8 @@ impl Certificate {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Deposit {
-    pub head: HeadId,
+    /// No later life can absorb it, as its payer may be no member there.
+    pub head: LifeId,
     /// The entries to make in the head, all of one asset.
     pub entries: Vec<Entry>,
     pub refund: Address,

@@ -8,8 +8,8 @@ use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 
 use crate::{
     Address, Asset, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadEntry, HeadId, LedgerId,
-    Offer, Operation, PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode,
-    encoded_len, hash_bytes, hash_many, hash_of,
+    LifeId, Offer, Operation, PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION,
+    decode, encoded_len, hash_bytes, hash_many, hash_of,
 };
 
 const ID_DOMAIN: &str = "transfer";
@@ -218,13 +218,13 @@ impl EntryId {
         Self::derive(3, &head.0, u64::from(place) << 56 | number)
     }
 
-    pub fn of_member_payout(head: HeadId, member: usize, asset: Asset) -> Self {
-        Self::derive(4, &head.0, u64::from(asset.0) << 32 | member as u64)
+    pub fn of_member_payout(life: LifeId, member: usize, asset: Asset) -> Self {
+        Self::derive(4, &life.0, u64::from(asset.0) << 32 | member as u64)
     }
 
     /// An owner who is no member has one `leaf` for each of its assets.
-    pub fn of_owner_payout(head: HeadId, leaf: u64) -> Self {
-        Self::derive(5, &head.0, leaf)
+    pub fn of_owner_payout(life: LifeId, leaf: u64) -> Self {
+        Self::derive(5, &life.0, leaf)
     }
 
     /// Money that a ledger starts with.

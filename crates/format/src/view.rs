@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::FINALITY_BLOCKS;
 use crate::{
-    Amounts, Asset, Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId,
-    ListRef, Manifest, PublicKey, Terms,
+    Amounts, Asset, Certificate, Deposit, DepositId, Entry, EntryId, Hash, LedgerId, LifeId,
+    ListRef, Lives, Manifest, PublicKey, Terms,
 };
 
 /// A window needs this many counted blocks in a row. That is the longest replacement after a
@@ -44,7 +44,8 @@ impl Terms {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
-    pub head: HeadId,
+    /// A view is of one life. Once a stay has ended that, it stays closed.
+    pub head: LifeId,
     /// The subscriber's fuel key, whose entries the view lists.
     pub fuel: PublicKey,
     /// Asks for the final events above this height.
@@ -71,7 +72,7 @@ pub struct HeadView {
     pub min_fee: u64,
     /// The highest valid bid left out of the tip block for lack of room, or 0.
     pub crowded_out_fee: u64,
-    /// None until the head is opened.
+    /// None until the head is opened, or the stay that begins this life is final.
     pub head: Option<HeadOnLedger>,
     /// Unspent deposits to this head, oldest first. Those that it could absorb come first if the
     /// list is cut short.
@@ -89,6 +90,9 @@ pub struct HeadView {
     /// if the ledger does not say. They follow the view on the wire, as release 0.8.0 lacks them.
     #[borsh(skip)]
     pub own_traces: Option<Vec<(EntryId, u64)>>,
+    /// None until a stay. On the wire it follows those.
+    #[borsh(skip)]
+    pub lives: Option<Arc<Lives>>,
 }
 
 impl HeadView {

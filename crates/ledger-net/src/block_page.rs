@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use headwater_format::encoded_len;
-use headwater_ledger::Block;
+use headwater_format::{Operation, encoded_len};
+use headwater_ledger::{Block, Included};
 
-use crate::wire::BlockPart;
+use crate::wire::{BlockPart, BlocksQuery};
 
 /// Counted as Borsh, which JSON makes a few times as long.
 const PAGE_BYTES: usize = 1 << 20;
@@ -15,7 +15,7 @@ const ITEM_BYTES: usize = 512;
 /// With no `skip`, for a reader that cannot join parts, it ends with a whole block.
 pub(crate) fn page(
     blocks: impl Iterator<Item = Arc<Block>>,
-    skip: Option<usize>,
+    &BlocksQuery { skip, lives, .. }: &BlocksQuery,
 ) -> Vec<BlockPart> {
     let (mut page, mut bytes) = (Vec::new(), 0);
     for block in blocks {
@@ -27,7 +27,11 @@ pub(crate) fn page(
                 break;
             }
             bytes += encoded_len(&*included.transfer) + (1 + included.payouts.len()) * ITEM_BYTES;
-            transactions.push(included.clone());
+            transactions.push(if lives.is_some() {
+                included.clone()
+            } else {
+                without_lives(included)
+            });
         }
         let (transactions_left, diverted) = (count - transactions.len(), block.diverted.clone());
         page.push(BlockPart {
@@ -40,4 +44,18 @@ pub(crate) fn page(
         }
     }
     page
+}
+
+/// One stay would otherwise keep 0.9.0's programs, in every head, from reading past its block.
+fn without_lives(included: &Included) -> Included {
+    let mut included = included.clone();
+    let is_new = match included.transfer.body.operation.as_deref() {
+        Some(Operation::Stay(_)) => true,
+        Some(Operation::Amend { manifest }) => !manifest.is_of_first_life(),
+        _ => false,
+    };
+    if is_new {
+        Arc::make_mut(&mut included.transfer).body.operation = None;
+    }
+    included
 }

@@ -56,6 +56,7 @@ impl Call {
             nonce: Some(rand::random()),
             time: Some(1),
             traces: Some(1),
+            lives: Some(1),
         };
         let request = self.request(Method::POST, "view").query(&asked).body(encode(request));
         let reply = self.send_unchecked(request.timeout(timeout)).await?;
@@ -65,7 +66,11 @@ impl Call {
         self.gateways.endpoints.set_block_ms(view.block_ms);
         // A ledger before 0.8.0 says no time. Its view will still do for a dispute.
         let dates = <(TipAge, u64)>::deserialize(&mut rest).ok();
-        view.own_traces = decode(rest).ok().flatten();
+        view.own_traces = <_>::deserialize(&mut rest).ok().flatten();
+        // A ledger that says nothing of lives has had no stay.
+        if !rest.is_empty() {
+            view.lives = decode(rest).map_err(|error| self.garbled(error))?;
+        }
         let dates = dates.filter(|it| Some(it.0.nonce) == asked.nonce);
         let (tip_age_ms, time_ms) = dates.map(|(age, time_ms)| (age.ms, time_ms)).unzip();
         Ok(Dated { view, tip_age_ms: tip_age_ms.flatten(), time_ms })

@@ -335,7 +335,7 @@ impl LedgerClient {
     /// not the block that the caller had before it, the ledger has rolled back.
     pub async fn blocks(&self, from: u64) -> Answer<Vec<Block>> {
         let page = async |from, skip| -> Answer<Vec<BlockPart>> {
-            let query = BlocksQuery { from, skip: Some(skip) };
+            let query = BlocksQuery { from, skip: Some(skip), lives: Some(1) };
             self.ask(Method::GET, "blocks", |request| request.query(&query)).await
         };
         let mut parts = page(from, 0).await?;

@@ -177,6 +177,7 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
     reply.extend(asked.time.iter().flat_map(|_| encode(&time_ms)));
     reply.extend(asked.traces.iter().flat_map(|_| encode(&view.own_traces)));
+    reply.extend(asked.lives.iter().flat_map(|_| encode(&view.lives)));
     Ok(reply.into_response())
 }
 
@@ -197,7 +198,7 @@ async fn offer(State(app): Shared, Query(query): Query<OfferQuery>, body: Bytes)
 }
 
 async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
-    let page = move |ledger: &Ledger| block_page::page(ledger.blocks_from(query.from), query.skip);
+    let page = move |ledger: &Ledger| block_page::page(ledger.blocks_from(query.from), &query);
     offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 

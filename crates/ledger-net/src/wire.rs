@@ -107,6 +107,8 @@ pub(crate) struct ViewParameters {
     pub time: Option<u8>,
     /// Asks for the view's `own_traces` after that.
     pub traces: Option<u8>,
+    /// Asks for its `lives` after that.
+    pub lives: Option<u8>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -137,6 +139,8 @@ pub(crate) struct BlocksQuery {
     pub from: u64,
     /// Leaves out so many of the first block's transactions, and lets the page end inside a block.
     pub skip: Option<usize>,
+    /// Without it, operations that only a reader of stays can parse are left out.
+    pub lives: Option<u8>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -82,6 +82,7 @@ pub struct Included {
 pub struct Payout {
     pub id: EntryId,
     pub entry: Entry,
+    /// For a withdrawal. For any other payout it is the life, as each has payouts of its own.
     pub head: HeadId,
     pub reason: PayoutReason,
 }
@@ -99,6 +100,10 @@ pub enum PayoutReason {
 }
 
 impl PayoutReason {
+    pub(crate) fn is_withdrawal(self) -> bool {
+        matches!(self, Self::Withdrawal { .. } | Self::Listed { .. })
+    }
+
     pub(crate) fn entry_id(self, head: HeadId, asset: Asset) -> EntryId {
         match self {
             Self::Withdrawal { number } => EntryId::of_withdrawal(head, number),

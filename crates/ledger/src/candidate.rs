@@ -8,8 +8,8 @@ use headwater_format::limits::{
 };
 use headwater_format::{
     Address, BadCertificate, BadManifest, Certificate, Deposit, DepositId, Entry, HeadId, Invalid,
-    Manifest, Operation, OtherOwners, Page, PublicKey, Transfer, TransferId, Venue, all_valid,
-    approved_hash, check_shape, encoded_len,
+    Manifest, Operation, OtherOwners, Page, PublicKey, Stay, Transfer, TransferId, Venue,
+    all_valid, approved_hash, check_shape, encoded_len,
 };
 
 use crate::error::require;
@@ -31,6 +31,15 @@ pub struct Candidate {
 /// A transfer whose witnesses, certificate and manifest all bear true signatures.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Verified(pub(crate) Candidate);
+
+/// What a certificate's signatures are checked with, outside the ledger's lock.
+#[derive(Debug)]
+pub(crate) struct Signers {
+    pub manifest: Arc<Manifest>,
+    /// The ledger's, with its manifest.
+    pub last: Arc<Certificate>,
+    pub before: Arc<Manifest>,
+}
 
 impl Verified {
     pub fn transfer(&self) -> &Arc<Transfer> {
@@ -77,12 +86,9 @@ impl Candidate {
         Ok(require(all_valid(&witnesses), Invalid::BadWitness)?)
     }
 
-    /// `manifest` is the certificate's, if the ledger has it. A header names that by its hash, so
-    /// the signatures hold on every fork. Whether a fork takes that manifest is for the contract.
-    pub(crate) fn verify_operation(
-        self,
-        manifest: Option<&Manifest>,
-    ) -> Result<Verified, OfferError> {
+    /// `known` is None unless the ledger has the certificate's manifest. A header names that by its
+    /// hash, so the signatures hold on every fork. Whether a fork takes it is for the contract.
+    pub(crate) fn verify_operation(self, known: Option<&Signers>) -> Result<Verified, OfferError> {
         if let Some(Operation::Open { manifest, .. } | Operation::Amend { manifest }) =
             self.operation()
         {
@@ -90,8 +96,12 @@ impl Candidate {
         }
         if let Some(Operation::Open { manifest, certificate }) = self.operation() {
             certificate.verify(manifest)?;
-        } else if let Some((head, certificate)) = self.head().zip(self.certificate()) {
-            let claims = certificate.claims(head, manifest.ok_or(Violation::UnknownHead)?)?;
+        } else if let Some(stay) = self.stay() {
+            let Signers { manifest, last, before } = known.ok_or(Violation::UnknownHead)?;
+            stay.verify(&last.header, before, manifest).map_err(Violation::from)?;
+        } else if let Some(certificate) = self.certificate() {
+            let Signers { manifest, last, .. } = known.ok_or(Violation::UnknownHead)?;
+            let claims = certificate.claims(last.header.head, manifest)?;
             require(all_valid(&claims), BadCertificate::Signature)?;
         }
         Ok(Verified(self))
@@ -109,8 +119,8 @@ impl Candidate {
         self.transfer.body.operation.as_deref()
     }
 
-    /// The head that the operation names.
-    pub(crate) fn head(&self) -> Option<HeadId> {
+    /// The head or the life that the operation names.
+    pub(crate) fn named(&self) -> Option<HeadId> {
         match self.operation()? {
             Operation::Open { certificate, .. }
             | Operation::Sync { certificate, .. }
@@ -121,17 +131,26 @@ impl Candidate {
             | Operation::Fanout { head, .. }
             | Operation::Payout { head, .. } => Some(*head),
             Operation::Amend { manifest } => Some(manifest.head_id()),
+            Operation::Stay(stay) => Some(stay.life),
             Operation::Recover { .. } | Operation::Rekey(_) | Operation::Link(_) => None,
         }
     }
 
+    /// One that the ledger could take as its life's. A stay's is for the next.
     pub(crate) fn certificate(&self) -> Option<&Certificate> {
         certificate_of(self.operation()?)
     }
 
-    /// The head that this closes, contests or settles.
-    pub fn disputed_head(&self) -> Option<HeadId> {
-        self.operation()?.is_dispute().then(|| self.head())?
+    pub(crate) fn stay(&self) -> Option<&Stay> {
+        match self.operation()? {
+            Operation::Stay(stay) => Some(stay),
+            _ => None,
+        }
+    }
+
+    /// Whether it closes, contests or settles a life.
+    pub fn is_dispute(&self) -> bool {
+        self.operation().is_some_and(Operation::is_dispute)
     }
 
     /// An `Open`, `Sync`, `Recover`, `Fanout` or `Payout`: work that anyone may do, and that is done once.
@@ -211,7 +230,7 @@ fn check_operation(operation: &Operation) -> Result<(), Violation> {
 fn most_payouts(operation: &Operation) -> usize {
     match operation {
         // For a head with assets, the contract leaves more room.
-        Operation::Settle { .. } => MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED,
+        Operation::Settle { .. } | Operation::Stay(_) => MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED,
         Operation::Fanout { page, .. } => page.owners.len(),
         Operation::Payout { list, .. } => list.0.len(),
         Operation::Recover { .. } => 1,

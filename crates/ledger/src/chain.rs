@@ -216,7 +216,7 @@ impl Ledger {
 
     pub(crate) fn include_if_valid(&mut self, block: &mut Block, candidate: &Candidate) {
         if let Ok(plan) = self.plan(candidate) {
-            block.transactions.push(plan.apply(&mut self.state, candidate));
+            plan.apply(&mut self.state, candidate, block);
         }
     }
 

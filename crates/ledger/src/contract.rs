@@ -5,16 +5,18 @@ use std::sync::Arc;
 
 use headwater_format::limits::{MAX_OUTPUTS, PAGE_OWNERS};
 use headwater_format::{
-    Address, Amounts, AssetTotals, Certificate, Deposit, DepositId, Entry, EntryId, EventKind,
-    HeadAsset, HeadId, Header, List, ListRef, Manifest, Operation, Page, PublicKey,
+    Address, Amounts, AssetTotals, BadStay, Certificate, Deposit, DepositId, Entry, EntryId,
+    EventKind, HeadAsset, Header, LifeId, List, ListRef, Manifest, Operation, Page, PublicKey,
+    Stay,
 };
 use headwater_mutants::mutant;
 
 use crate::error::require;
+use crate::lives::Ending;
 use crate::state::{DepositRecord, HeadRecord, Stage, State};
 use crate::window::Window;
 use crate::{
-    Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Rules,
+    Block, Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Rules,
     Violation,
 };
 
@@ -22,8 +24,10 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Plan {
     height: u64,
-    head_id: HeadId,
+    life: LifeId,
     head: Option<HeadRecord>,
+    /// The life that a stay begins.
+    next: Option<HeadRecord>,
     deposits: Vec<(DepositId, DepositRecord)>,
     payouts: Vec<(PayoutReason, Entry)>,
     events: Vec<EventKind>,
@@ -55,7 +59,7 @@ impl Plan {
         state.check_money(candidate, height)?;
         Ok(Self {
             height,
-            head_id: candidate.head().unwrap_or_default(),
+            life: state.life_of(candidate).unwrap_or_default(),
             is_void: true,
             ..Self::default()
         })
@@ -77,8 +81,8 @@ impl Plan {
     }
 
     /// `state` must be unchanged since the plan was made.
-    pub fn apply(self, state: &mut State, candidate: &Candidate) -> Included {
-        let Self { height, head_id: head, .. } = self;
+    pub fn apply(self, state: &mut State, candidate: &Candidate, block: &mut Block) {
+        let Self { height, life, .. } = self;
         let (id, transfer) = (candidate.id, candidate.transfer.clone());
         state.add_transfer(id, height);
         for &input in transfer.body.money_inputs() {
@@ -88,11 +92,12 @@ impl Plan {
             state.revoke(rekey.account, height);
         }
         let payouts: Vec<_> = (self.payouts.into_iter())
-            .map(|(reason, entry)| Payout {
-                id: reason.entry_id(head, entry.asset),
-                entry,
-                head,
-                reason,
+            .map(|(reason, entry)| {
+                // Withdrawals' numbers run on through all lives.
+                let is_heads = reason.is_withdrawal() || mutant("payouts-name-no-life");
+                let head =
+                    self.head.as_ref().filter(|_| is_heads).map_or(life, HeadRecord::head_id);
+                Payout { id: reason.entry_id(head, entry.asset), entry, head, reason }
             })
             .collect();
         let outputs = (transfer.body.outputs.iter().enumerate())
@@ -101,29 +106,44 @@ impl Plan {
             state.set_entry(id, Some(LedgerEntry { id, entry, height }));
         }
         for &Payout { id, entry, reason, .. } in &payouts {
-            if matches!(reason, PayoutReason::Withdrawal { .. } | PayoutReason::Listed { .. }) {
+            if reason.is_withdrawal() {
                 state.add_withdrawal(LedgerEntry { id, entry, height });
             }
         }
-        if let Some(record) = self.head {
-            state.note_header(head, height, &record);
-            state.set_head(head, record);
+        if let Some(mut record) = self.head {
+            if let (Stage::Stayed(ending), Some(_)) = (&mut record.stage, &self.next) {
+                ending.time_ms = block.time_ms;
+            }
+            state.note_header(life, height, &record);
+            state.set_head(life, record);
+        }
+        if let Some(record) = self.next {
+            let (next, count) = (record.manifest.life(), record.withdrawals_paid());
+            state.pass_absorbed((life, next), record.absorbed);
+            // It has the unpaid list of the life before, and none of that one's events.
+            if count > record.certificate.header.withdrawals.first_unpaid
+                && !mutant("paid-not-told-again")
+            {
+                state.add_event(next, height, EventKind::WithdrawalsPaid { count });
+            }
+            state.note_header(next, height, &record);
+            state.set_head(next, record);
         }
         if let Some(index) = self.page {
-            state.add_paid_page(head, index);
+            state.add_paid_page(life, index);
         }
         state.note_traces(id, &transfer);
         state.note_included_tag(id, &transfer);
-        self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
+        self.events.into_iter().for_each(|kind| state.add_event(life, height, kind));
         for (id, record) in self.deposits {
             // Made only now, as a waiting transfer is planned in every block.
             if let DepositState::Absorbed { number } = record.state {
                 let entries = record.terms.entries.clone();
-                state.add_event(head, height, EventKind::Absorbed { number, id, entries });
+                state.add_event(life, height, EventKind::Absorbed { number, id, entries });
             }
             state.set_deposit(id, record);
         }
-        Included { id, transfer, payouts, is_void: self.is_void }
+        block.transactions.push(Included { id, transfer, payouts, is_void: self.is_void });
     }
 }
 
@@ -146,6 +166,7 @@ impl<'a> Planner<'a> {
             Operation::Close { by, certificate, .. } => self.close(by, certificate.as_ref())?,
             Operation::Contest { certificate } => self.contest(Some(certificate))?,
             Operation::Settle { last, .. } => self.settle(last.as_ref())?,
+            Operation::Stay(stay) => self.stay(stay)?,
             Operation::Fanout { page, .. } => self.fan_out(page)?,
             Operation::Amend { manifest } => self.amend(manifest)?,
             Operation::Payout { number, list, .. } => self.pay_list(*number, list)?,
@@ -156,7 +177,7 @@ impl<'a> Planner<'a> {
     }
 
     fn open(&self, manifest: &Manifest, certificate: &Certificate) -> Checked<HeadRecord> {
-        require(!self.state.heads.contains_key(&self.plan.head_id), Violation::AlreadyOpened)?;
+        require(!self.state.heads.contains_key(&self.plan.life), Violation::AlreadyOpened)?;
         require(manifest.ledger == self.state.ledger, Violation::OtherLedger)?;
         self.require_issued(manifest)?;
         let is_first = manifest.amends.is_none() && certificate.header == Header::first(manifest);
@@ -207,7 +228,7 @@ impl<'a> Planner<'a> {
         let head_ended = self.state.heads.get(&head).is_some_and(|head| head.stage != Stage::Open);
         let is_due = self.plan.height > deadline || head_ended;
         require(is_due, Violation::DeadlineNotPassed { deadline })?;
-        self.plan.head_id = head;
+        self.plan.life = head;
         self.plan.payouts.push((PayoutReason::Refund { deposit: id }, refund_of(record)));
         self.move_deposit(id, record, DepositState::Recovered);
         Ok(())
@@ -231,7 +252,8 @@ impl<'a> Planner<'a> {
         require(has_effect, Violation::NotHigher { number: head.certificate.number() })?;
         for &id in &absorbs {
             let record = self.open_deposit(id)?;
-            require(record.terms.head == self.plan.head_id, Violation::DepositUnavailable(id))?;
+            let is_its = record.terms.head == self.plan.life || mutant("deposit-names-no-life");
+            require(is_its, Violation::DepositUnavailable(id))?;
             require(self.plan.height <= record.terms.deadline, Violation::DepositExpired(id))?;
             let asset = record.terms.asset();
             require(head.manifest.min_deposit(asset).is_some(), Violation::OtherAsset(id))?;
@@ -273,46 +295,96 @@ impl<'a> Planner<'a> {
     }
 
     fn settle(&mut self, last: Option<&Certificate>) -> Checked<HeadRecord> {
-        let mut head = self.disputed_head()?;
+        let mut head = self.head_to_settle()?;
+        self.raise(&mut head, last)?;
+        let header = &head.certificate.header;
+        let is_current = last.is_none_or(|last| last.header == *header);
+        require(is_current, Violation::NotHigher { number: header.number })?;
+        if !header.last {
+            require_window_over(&head)?;
+        }
+        self.pay_out(&mut head, |_| true)?;
+        head.stage = Stage::Settled { height: self.plan.height };
+        Ok(head)
+    }
+
+    /// The new life gets its members' totals and nothing else, as they may all be liars. What is
+    /// left with the old one is for its pages.
+    fn stay(&mut self, stay: &Stay) -> Checked<HeadRecord> {
+        let mut head = self.head_to_settle()?;
+        let closed_height = match require_window_over(&head) {
+            Err(_) if mutant("stay-within-the-window") => 0,
+            closed_height => closed_height?,
+        };
+        let (manifest, first) = (head.next_manifest(&stay.stayers)?, &stay.certificate.header);
+        let follows = manifest.hash() == first.manifest_hash();
+        require(follows || mutant("stay-on-any-header"), Violation::Stay(BadStay::OtherHeader))?;
+        self.pay_out(&mut head, |member| !stay.stayers.has(member))?;
+        let header = &head.certificate.header;
+        let balance = match mutant("pages-not-set-aside") {
+            true => head.balance.clone(),
+            false => stay
+                .stayers
+                .places()
+                .flat_map(|it| Vec::from_iter(header.member_amounts(it).iter()))
+                .collect(),
+        };
+        for (asset, amount) in Amounts::iter(&balance) {
+            head.balance.take(asset, amount).ok_or(Violation::Overdrawn)?;
+        }
+        let (certificate, height) = (Arc::new(stay.certificate.clone()), self.plan.height);
+        self.plan.next = Some(HeadRecord {
+            terms: manifest.terms,
+            manifest: Arc::new(manifest),
+            earlier: head.earlier.iter().chain([&head.manifest]).cloned().collect(),
+            announced: None,
+            certificate: certificate.clone(),
+            stage: Stage::Open,
+            balance,
+            absorbed: head.absorbed,
+            lists: std::mem::take(&mut head.lists),
+            verdict: Default::default(),
+        });
+        let ending = Ending { closed_height, height, time_ms: 0, paid_height: height, certificate };
+        head.stage = Stage::Stayed(ending);
+        Ok(head)
+    }
+
+    fn head_to_settle(&self) -> Checked<HeadRecord> {
+        let head = self.disputed_head()?;
         let outputs = self.candidate.transfer.body.outputs.len();
         let most_outputs = outputs + head.manifest.most_payouts(&head.certificate.header);
         require(most_outputs <= MAX_OUTPUTS, Violation::TooManyOutputs)?;
-        self.raise(&mut head, last)?;
-        let certificate = head.certificate.clone();
+        Ok(head)
+    }
+
+    /// Pays the members that leave, and refunds the deposits that the header has not credited.
+    fn pay_out(&mut self, head: &mut HeadRecord, leaves: impl Fn(usize) -> bool) -> Checked {
+        let (manifest, certificate) = (head.manifest.clone(), head.certificate.clone());
         let header = &certificate.header;
-        let is_current = last.is_none_or(|last| last.header == *header);
-        require(is_current, Violation::NotHigher { number: header.number })?;
-        match head.stage {
-            _ if header.last => {}
-            Stage::Closed { window, .. } => {
-                let blocks_left = window.blocks_left();
-                require(blocks_left == 0, Violation::WindowRunning { blocks_left })?;
-            }
-            _ => Err(Violation::NotClosed)?,
-        }
-        let manifest = head.manifest.clone();
         for AssetTotals { asset, member_totals, .. } in header.all_totals() {
             for (member, (card, amount)) in manifest.members.iter().zip(member_totals).enumerate() {
                 let entry = Entry { amount, address: Address::owner_only(card.keys.funds), asset };
-                self.pay(&mut head, PayoutReason::Member { member }, entry)?;
+                if leaves(member) {
+                    self.pay(head, PayoutReason::Member { member }, entry)?;
+                }
             }
         }
         for number in
             (header.deposits.count..head.absorbed).filter(|_| !mutant("no-refund-at-settle"))
         {
-            let deposit = self.state.absorptions[&(self.plan.head_id, number)].deposit;
+            let deposit = self.state.absorptions[&(self.plan.life, number)].deposit;
             let record = &self.state.deposits[&deposit];
-            self.pay(&mut head, PayoutReason::Refund { deposit }, refund_of(record))?;
+            self.pay(head, PayoutReason::Refund { deposit }, refund_of(record))?;
             self.move_deposit(deposit, record, DepositState::Refunded { number });
         }
-        head.stage = Stage::Settled { height: self.plan.height };
-        Ok(head)
+        Ok(())
     }
 
     fn fan_out(&mut self, page: &Page) -> Checked<HeadRecord> {
         let mut head = self.head()?;
-        require(matches!(head.stage, Stage::Settled { .. }), Violation::NotSettled)?;
-        let is_paid = self.state.paid_pages.contains(&(self.plan.head_id, page.index));
+        require(head.has_ended(), Violation::NotSettled)?;
+        let is_paid = self.state.paid_pages.contains(&(self.plan.life, page.index));
         require(!is_paid, Violation::PagePaid)?;
         let owners = &head.certificate.header.other_owners;
         require(self.candidate.proves_page(page, owners), Violation::ForgedPage)?;
@@ -321,12 +393,16 @@ impl<'a> Planner<'a> {
             self.pay(&mut head, PayoutReason::Owner { leaf }, owner.payout())?;
         }
         self.plan.page = Some(page.index);
+        if let Stage::Stayed(ending) = &mut head.stage {
+            ending.paid_height = self.plan.height;
+        }
         Ok(head)
     }
 
     /// At any stage, as its sum was set aside when the ledger took its header.
     fn pay_list(&mut self, number: u64, list: &List) -> Checked<HeadRecord> {
-        let mut head = self.head()?;
+        let mut head =
+            if mutant("lists-wait-for-the-new-life") { self.head()? } else { self.record()? };
         let paid = head.withdrawals_paid();
         let waiting = head.lists.get(&number).ok_or(Violation::NoSuchList)?;
         let payouts = waiting.payouts(list).ok_or(Violation::ForgedList)?;
@@ -351,7 +427,7 @@ impl<'a> Planner<'a> {
         if new.rank() <= old.rank() {
             return Ok(false);
         }
-        let credited = self.state.absorbed_total(self.plan.head_id, new.deposits.count);
+        let credited = self.state.absorbed_total(self.plan.life, new.deposits.count);
         let is_credit_backed =
             new.deposits.count >= old.deposits.count && credited == Some(new.deposited());
         require(is_credit_backed, Violation::CreditMismatch)?;
@@ -384,13 +460,19 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
+    fn record(&self) -> Checked<HeadRecord> {
+        self.state.heads.get(&self.plan.life).cloned().ok_or(Violation::UnknownHead)
+    }
+
     fn head(&self) -> Checked<HeadRecord> {
-        self.state.heads.get(&self.plan.head_id).cloned().ok_or(Violation::UnknownHead)
+        let (head, Plan { life, height, .. }) = (self.record()?, &self.plan);
+        require(self.state.takes_operations(*life, &head, *height), Violation::NotOpen)?;
+        Ok(head)
     }
 
     fn disputed_head(&self) -> Checked<HeadRecord> {
         let head = self.head()?;
-        require(!matches!(head.stage, Stage::Settled { .. }), Violation::AlreadySettled)?;
+        require(!head.has_ended(), Violation::AlreadySettled)?;
         let least = head.terms.dispute_fee;
         require(self.candidate.fee() >= least, Violation::BelowDisputeFee { least })?;
         Ok(head)
@@ -406,6 +488,14 @@ impl<'a> Planner<'a> {
         let moved = DepositRecord { state, state_height: self.plan.height, ..record.clone() };
         self.plan.deposits.push((id, moved));
     }
+}
+
+/// Gives the height of the close.
+fn require_window_over(head: &HeadRecord) -> Checked<u64> {
+    let Stage::Closed { height, window } = head.stage else { return Err(Violation::NotClosed) };
+    let blocks_left = window.blocks_left();
+    require(blocks_left == 0, Violation::WindowRunning { blocks_left })?;
+    Ok(height)
 }
 
 fn refund_of(record: &DepositRecord) -> Entry {

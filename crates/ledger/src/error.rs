@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{MAX_DEPOSIT_ENTRIES, MAX_OUTPUTS};
-use headwater_format::{BadCertificate, BadUnit, DepositId, Invalid};
+use headwater_format::{BadCertificate, BadStay, BadUnit, DepositId, Invalid};
 
 /// Why a transfer was not queued.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -116,6 +116,8 @@ pub enum Violation {
     NoSuchList,
     #[error("the list is not the one that the header names")]
     ForgedList,
+    #[error(transparent)]
+    Stay(#[from] BadStay),
 }
 
 impl From<BadCertificate> for OfferError {

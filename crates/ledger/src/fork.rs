@@ -106,7 +106,7 @@ impl Ledger {
                 let plan = if included.is_void { Plan::without_effect } else { Plan::of_the_rest };
                 let plan = plan(&copy.state, &candidate, block.height);
                 let plan = plan.expect("a block's transactions are valid");
-                block.transactions.push(plan.apply(&mut copy.state, &candidate));
+                plan.apply(&mut copy.state, &candidate, &mut block);
             }
             copy.append(block);
         }

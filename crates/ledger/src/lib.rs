@@ -14,6 +14,7 @@ mod error;
 mod first_tags;
 mod fork;
 mod listed;
+mod lives;
 mod mining;
 mod offer;
 mod pledges;

@@ -45,6 +45,9 @@ impl Ledger {
         let (mut disputes, mut void) = (BTreeSet::new(), BTreeSet::new());
         let (mut left_out_fee, mut free_room) = (0, FREE_REVOCATIONS_PER_BLOCK);
         while let Some(rank) = bids.pop_first() {
+            let Some((rank, replaced)) = queue.at_turn_of(rank, &disputes, &self.state) else {
+                continue;
+            };
             let candidate = queue.get(rank);
             if queue.suspenders(candidate).any(|dispute| !void.contains(&dispute)) {
                 continue;
@@ -58,15 +61,17 @@ impl Ledger {
             }
             room -= 1;
             free_room -= usize::from(is_free);
-            if candidate.disputed_head().is_some() {
+            if candidate.is_dispute() {
+                room += u32::from(replaced.is_some_and(|settle| disputes.remove(&settle)));
                 disputes.insert(rank);
                 continue;
             }
-            block.transactions.push(plan.apply(&mut self.state, candidate));
+            plan.apply(&mut self.state, candidate, block);
             // If that voids its head's dispute, the room goes to the next bid, and the inputs go
             // back to the bids that were suspended.
             if self.state.rules >= Rules::V2
-                && let Some(dispute) = candidate.head().and_then(|head| queue.dispute_of(head))
+                && let Some(dispute) =
+                    self.state.life_of(candidate).and_then(|life| queue.dispute_of(life))
                 && self.plan(queue.get(dispute)).is_err()
                 && void.insert(dispute)
             {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer};
+use headwater_format::{Address, Invalid, PublicKey, Transfer};
 
+use crate::candidate::Signers;
 use crate::contract::Plan;
 use crate::error::require;
 use crate::{Candidate, Ledger, OfferError, Verified};
@@ -30,7 +31,7 @@ pub enum Screened {
 #[derive(Debug)]
 pub struct Unverified {
     candidate: Candidate,
-    manifest: Option<Arc<Manifest>>,
+    signers: Option<Box<Signers>>,
     /// The first input's.
     address: Option<Address>,
 }
@@ -58,7 +59,7 @@ impl Unverified {
     }
 
     fn verify_operation(self) -> Result<Verified, OfferError> {
-        self.candidate.verify_operation(self.manifest.as_deref())
+        self.candidate.verify_operation(self.signers.as_deref())
     }
 }
 
@@ -105,12 +106,18 @@ impl Ledger {
     }
 
     pub(crate) fn unverified(&self, candidate: Candidate) -> Unverified {
-        let head = candidate.head().and_then(|head| self.state.heads.get(&head));
         let first_input = self.state.entries.get(&candidate.transfer.body.inputs[0]);
         let address = first_input.map(|found| found.entry.address);
-        let manifest =
-            head.and_then(|head| head.with_edition(candidate.certificate()?.header.edition()));
-        Unverified { manifest: manifest.cloned(), address, candidate }
+        Unverified { signers: self.signers_of(&candidate).map(Box::new), address, candidate }
+    }
+
+    fn signers_of(&self, candidate: &Candidate) -> Option<Signers> {
+        let head = self.state.heads.get(&self.state.life_of(candidate)?)?;
+        let manifest = match candidate.stay() {
+            Some(stay) => Arc::new(head.next_manifest(&stay.stayers).ok()?),
+            None => head.with_edition(candidate.certificate()?.header.edition())?.clone(),
+        };
+        Some(Signers { manifest, last: head.certificate.clone(), before: head.manifest.clone() })
     }
 
     /// What `candidate` would do in the next block.

@@ -13,7 +13,6 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::state::Stage;
 
 /// A pledge has no fee, so each fuel key gets only so many.
 const MAX_PLEDGES: u32 = 256;
@@ -130,8 +129,7 @@ impl Ledger {
     }
 
     fn awaits(&self, head: HeadId, edition: u32) -> bool {
-        self.state.heads.get(&head).is_some_and(|it| {
-            it.manifest.edition() < edition && !matches!(it.stage, Stage::Settled { .. })
-        })
+        let newest = self.state.newest_life(head).filter(|it| it.head_id() == head);
+        newest.is_some_and(|it| it.manifest.edition() < edition && !it.has_ended())
     }
 }

@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, FuelEntry,
-    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, Phase, PublicKey, TransferId, ViewQuery,
+    HeadEvent, HeadId, HeadOnLedger, HeadView, LifeId, Lives, Manifest, Phase, PublicKey,
+    TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::archive::Key;
+use crate::lives::Ending;
 use crate::state::{EventKey, Stage};
 use crate::{DepositState, Ledger, LedgerEntry};
 
@@ -74,6 +76,9 @@ pub struct HeadStatus {
     pub unpaid_lists: Vec<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub final_unpaid_lists: Vec<u64>,
+    /// All other fields are of one life, and show it closed once a stay has ended it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lives: Option<Lives>,
 }
 
 impl HeadStatus {
@@ -163,8 +168,9 @@ impl Ledger {
             events,
             events_through,
             events_after: query.events_after,
-            final_number: self.state.raised_at(query.head, last_final.height).number,
+            final_number: self.finally_raised(query.head).number,
             own_traces: self.state.traces_of(query.fuel),
+            lives: self.lives(query.head).map(Arc::new),
         }
     }
 
@@ -176,8 +182,8 @@ impl Ledger {
         self.state.by_key.range(all).map(|(_, id)| *id).chain(pledged).collect()
     }
 
-    pub fn head(&self, id: HeadId) -> Option<HeadOnLedger> {
-        let head = self.state.heads.get(&id)?;
+    pub fn head(&self, id: LifeId) -> Option<HeadOnLedger> {
+        let head = self.shown_life(id)?;
         let phase = match head.stage {
             Stage::Open => Phase::Open,
             Stage::Closed { height, window } => {
@@ -185,6 +191,9 @@ impl Ledger {
             }
             Stage::Settled { height } => {
                 Phase::Settled { height, paid_pages: self.paid_pages(id).collect() }
+            }
+            Stage::Stayed(Ending { closed_height: height, .. }) => {
+                Phase::Closed { height, blocks_left: 0 }
             }
         };
         let certificate = Certificate::clone(&head.certificate);
@@ -194,18 +203,19 @@ impl Ledger {
             balance: head.balance.clone(),
             absorbed: head.absorbed,
             amended: head.amended(),
-            lists: head.lists.clone(),
+            lists: self.state.lists_of(id, head).collect(),
         })
     }
 
-    pub fn head_status(&self, id: HeadId) -> Option<HeadStatus> {
-        let head = self.state.heads.get(&id)?;
+    pub fn head_status(&self, id: LifeId) -> Option<HeadStatus> {
+        let head = self.shown_life(id)?;
         let (blocks_left, settled_height) = match head.stage {
             Stage::Open => (None, None),
             Stage::Closed { window, .. } => (Some(window.blocks_left()), None),
             Stage::Settled { height } => (None, Some(height)),
+            Stage::Stayed(_) => (Some(0), None),
         };
-        let for_good = self.state.raised_at(id, self.last_final().height);
+        let for_good = self.finally_raised(id);
         Some(HeadStatus {
             manifest: Arc::new(head.manifests(None)),
             announced: head.announced.clone(),
@@ -218,8 +228,9 @@ impl Ledger {
             paid_pages: self.paid_pages(id).count() as u64,
             final_withdrawals: for_good.lists.first().copied().unwrap_or(for_good.withdrawals),
             final_withdrawals_but_lists: for_good.withdrawals,
-            unpaid_lists: head.lists.keys().copied().collect(),
+            unpaid_lists: self.state.lists_of(id, head).map(|(number, _)| number).collect(),
             final_unpaid_lists: for_good.lists,
+            lives: self.lives(id),
         })
     }
 
@@ -312,11 +323,11 @@ impl Ledger {
         self.retired.fees + self.blocks.iter().map(|block| block.fees()).sum::<u128>()
     }
 
-    fn is_final(&self, height: u64) -> bool {
+    pub(crate) fn is_final(&self, height: u64) -> bool {
         height <= self.last_final().height
     }
 
-    fn paid_pages(&self, head: HeadId) -> impl Iterator<Item = u64> + '_ {
+    pub(crate) fn paid_pages(&self, head: HeadId) -> impl Iterator<Item = u64> + '_ {
         self.state.paid_pages.range((head, 0)..=(head, u64::MAX)).map(|&(_, index)| index)
     }
 

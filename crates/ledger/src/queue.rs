@@ -1,6 +1,6 @@
 //! The transfers that wait for a block, by fee and then arrival.
 //!
-//! A head's one dispute takes no room here, so nothing keeps it out. The other bids do, and filling
+//! A head's one dispute and one stay take no room here, so nothing keeps them out. The other bids do, and filling
 //! the queue should cost what it bids: transfers with a common input never both take room, and none
 //! is taken back without being paid for. Those with a common effect both stay, or one could
 //! displace the other and then be replaced itself. Mining sees that they cannot fill it for free.
@@ -11,7 +11,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_UNCREDITED;
-use headwater_format::{Certificate, DepositId, EntryId, HeadId, Operation, PublicKey, TransferId};
+use headwater_format::{
+    Certificate, DepositId, EntryId, HeadId, LifeId, Operation, PublicKey, TransferId,
+};
+use headwater_mutants::mutant;
 
 use crate::error::require;
 use crate::state::State;
@@ -22,7 +25,7 @@ use crate::{Candidate, OfferError, Rules, Verified, Violation};
 enum Place {
     Input(EntryId),
     DisputeInput(EntryId),
-    Dispute(HeadId),
+    Dispute(LifeId),
     /// This and the rest are places only before [`Rules::V3`].
     Open(HeadId),
     /// A `Sync` that only raises the header.
@@ -30,6 +33,8 @@ enum Place {
     Absorb(HeadId, DepositId),
     Recover(DepositId),
     Page(HeadId, u64),
+    /// Apart from the life's other dispute, so that a low bid here keeps no `Settle` out.
+    Stay(LifeId),
 }
 
 /// The best bid sorts first.
@@ -54,10 +59,13 @@ struct Waiting {
     /// None if it takes no room.
     eviction_rank: Option<Rank>,
     tag: Option<PublicKey>,
+    /// The one whose place it has, if it is a dispute.
+    #[borsh(skip)]
+    life: Option<LifeId>,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_tags)]
+#[borsh(init = index)]
 pub(crate) struct Queue {
     waiting: BTreeMap<Rank, Waiting>,
     /// The transfers that take room, by [`eviction_fee`]. The last is evicted first.
@@ -72,7 +80,14 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    fn index_tags(&mut self) {
+    fn index(&mut self) {
+        for (place, rank) in &self.by_place {
+            if let (Place::Dispute(life) | Place::Stay(life), Some(it)) =
+                (place, self.waiting.get_mut(rank))
+            {
+                it.life = Some(*life);
+            }
+        }
         let tags = self.waiting.iter().filter_map(|(rank, it)| it.tag.zip(Some(*rank)));
         self.by_tag = tags.collect();
     }
@@ -98,8 +113,35 @@ impl Queue {
         &self.waiting[&rank].verified.0
     }
 
-    pub fn dispute_of(&self, head: HeadId) -> Option<Rank> {
-        self.by_place.get(&Place::Dispute(head)).copied()
+    pub fn dispute_of(&self, life: LifeId) -> Option<Rank> {
+        self.by_place.get(&Place::Dispute(life)).copied()
+    }
+
+    /// The bid that gets the turn of `rank`, and the one whose room it takes if that is among those
+    /// `chosen`. They differ only where a life has both a stay and a `Settle` waiting.
+    ///
+    /// The stay goes in if its fee buys room, or is the `Settle`'s. Otherwise that does, as nobody
+    /// need wait for a stay. So does one with a later header, which would beat any other `Settle`.
+    pub fn at_turn_of(
+        &self,
+        rank: Rank,
+        chosen: &BTreeSet<Rank>,
+        state: &State,
+    ) -> Option<(Rank, Option<Rank>)> {
+        let both =
+            |life| Some((life, *self.by_place.get(&Place::Stay(life))?, self.dispute_of(life)?));
+        let Some((life, stay, settle)) = self.waiting[&rank].life.and_then(both) else {
+            return Some((rank, None));
+        };
+        let snapshot = |rank| resulting_snapshot(self.get(rank), life, state);
+        let is_later = snapshot(settle) > snapshot(stay) && !mutant("stay-outranks-a-later-header");
+        if is_later || mutant("settle-outranks-a-stay") {
+            return (rank == settle).then_some((settle, None));
+        }
+        if chosen.contains(&stay) || (rank == settle && mutant("stay-keeps-a-settle-out")) {
+            return None;
+        }
+        Some(if stay.fee == rank.fee { (stay, Some(settle)) } else { (settle, None) })
     }
 
     /// The highest valid bid refused or evicted for lack of room since it was last taken.
@@ -113,7 +155,7 @@ impl Queue {
 
     /// The disputes that have outbid `candidate`, if it is none itself, for one of its inputs.
     pub fn suspenders(&self, candidate: &Candidate) -> impl Iterator<Item = Rank> {
-        let inputs = inputs(candidate).filter(|_| candidate.disputed_head().is_none());
+        let inputs = inputs(candidate).filter(|_| !candidate.is_dispute());
         self.holders(inputs.map(Place::DisputeInput))
     }
 
@@ -124,7 +166,7 @@ impl Queue {
     /// Frees the room of the disputes that were queued under [`Rules::V1`].
     pub fn exempt_disputes(&mut self) {
         for waiting in self.waiting.values_mut() {
-            let is_dispute = waiting.verified.0.disputed_head().is_some();
+            let is_dispute = waiting.verified.0.is_dispute();
             if let Some(rank) = waiting.eviction_rank.take_if(|_| is_dispute) {
                 self.evictable.remove(&rank);
             }
@@ -140,17 +182,20 @@ impl Queue {
     ) -> Result<BTreeSet<Rank>, OfferError> {
         // Or a liar could take a head's place, and then leave it empty.
         require(self.suspenders(candidate).next().is_none(), OfferError::InputInDispute)?;
-        let rivals: BTreeSet<_> = self.holders(places(candidate, rules)).collect();
+        let life = disputed_life(candidate, state);
+        let rivals: BTreeSet<_> = self.holders(places(candidate, life, rules)).collect();
         let mut to_outbid = rivals.clone();
-        if let Some(head) = candidate.disputed_head() {
+        if let Some(life) = life {
             for &rank in &rivals {
                 let rival = self.get(rank);
-                require(rival.disputed_head() == Some(head), OfferError::InputInDispute)?;
-                let (snapshot, fee) = (resulting_snapshot(rival, head, state), rival.fee());
-                let challenger = (resulting_snapshot(candidate, head, state), candidate.fee());
-                let queued = OfferError::DisputeQueued { number: snapshot.number, fee };
-                require(challenger > (snapshot, fee), queued)?;
-                to_outbid.retain(|_| challenger.0 == snapshot);
+                require(self.waiting[&rank].life == Some(life), OfferError::InputInDispute)?;
+                let kind = |it| (resulting_snapshot(it, life, state), it.stay().is_some());
+                let [(new, new_fee), (old, fee)] =
+                    [candidate, rival].map(|it| (kind(it), it.fee()));
+                let queued = OfferError::DisputeQueued { number: old.0.number, fee };
+                // Only a later header may lower the bid, or a stay could take a `Settle` back.
+                require((new, new_fee) > (old, fee) && (new.0 > old.0 || new_fee >= fee), queued)?;
+                to_outbid.retain(|it| new.0 == old.0 && (new == old || *it != rank));
             }
             // These stay, suspended. If they left, a higher number would then cancel them unpaid.
             to_outbid.extend(self.suspended_by(candidate));
@@ -193,8 +238,9 @@ impl Queue {
         let tag = state.tag_of(candidate.id, &candidate.transfer);
         self.by_tag.extend(tag.zip(Some(rank)));
         self.evictable.extend(eviction_rank.zip(Some(rank)));
-        self.by_place.extend(places(candidate, rules).map(|place| (place, rank)));
-        self.waiting.insert(rank, Waiting { verified, eviction_rank, tag });
+        let life = disputed_life(candidate, state);
+        self.by_place.extend(places(candidate, life, rules).map(|place| (place, rank)));
+        self.waiting.insert(rank, Waiting { verified, eviction_rank, tag, life });
         Ok(())
     }
 
@@ -206,7 +252,7 @@ impl Queue {
     }
 
     fn remove(&mut self, rank: Rank) -> Option<Verified> {
-        let Waiting { verified, eviction_rank, tag } = self.waiting.remove(&rank)?;
+        let Waiting { verified, eviction_rank, tag, life } = self.waiting.remove(&rank)?;
         self.by_id.remove(&verified.0.id);
         if let Some(tag) = tag {
             self.by_tag.remove(&(tag, rank));
@@ -215,7 +261,7 @@ impl Queue {
             self.evictable.remove(&rank);
         }
         // It may have been queued under older rules, which gave it more places.
-        places(&verified.0, Rules::V1).for_each(|place| _ = self.by_place.remove(&place));
+        places(&verified.0, life, Rules::V1).for_each(|place| _ = self.by_place.remove(&place));
         Some(verified)
     }
 
@@ -226,22 +272,26 @@ impl Queue {
     /// Absorptions beyond the uncredited limit exclude each other too.
     fn has_room_to_absorb(&self, candidate: &Candidate, rivals: &BTreeSet<Rank>) -> bool {
         let wanted = candidate.absorbs().count();
-        let Some(head) = candidate.head().filter(|_| wanted > 0) else { return true };
+        let Some(head) = candidate.named().filter(|_| wanted > 0) else { return true };
         let [first, last] = [0, u8::MAX].map(|byte| Place::Absorb(head, TransferId([byte; 32])));
         let staying = self.by_place.range(first..=last).filter(|(_, rank)| !rivals.contains(rank));
         staying.count() + wanted <= MAX_UNCREDITED
     }
 }
 
-/// The snapshot that the ledger would hold after this dispute.
-fn resulting_snapshot(dispute: &Candidate, head: HeadId, state: &State) -> headwater_format::Rank {
-    let on_ledger = state.heads.get(&head).map(|head| head.certificate.rank());
+fn disputed_life(candidate: &Candidate, state: &State) -> Option<LifeId> {
+    state.life_of(candidate).filter(|_| candidate.is_dispute())
+}
+
+/// The snapshot that the ledger would hold of that life after this dispute.
+fn resulting_snapshot(dispute: &Candidate, life: LifeId, state: &State) -> headwater_format::Rank {
+    let on_ledger = state.heads.get(&life).map(|head| head.certificate.rank());
     dispute.certificate().map(Certificate::rank).max(on_ledger).unwrap_or_default()
 }
 
 /// The fee with which a transfer holds its room in a full queue, or None if it takes no room.
 fn eviction_fee(candidate: &Candidate, state: &State, rules: Rules) -> Option<u64> {
-    match (candidate.disputed_head(), rules) {
+    match (disputed_life(candidate, state), rules) {
         (None, _) => Some(candidate.fee()),
         (Some(head), Rules::V1) => Some(state.heads[&head].manifest.terms.dispute_fee),
         (Some(_), _) => None,
@@ -253,8 +303,12 @@ fn inputs(candidate: &Candidate) -> impl Iterator<Item = EntryId> + '_ {
     candidate.transfer.body.money_inputs().iter().copied()
 }
 
-fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + '_ {
-    let head = candidate.head().unwrap_or_default();
+fn places(
+    candidate: &Candidate,
+    disputed: Option<LifeId>,
+    rules: Rules,
+) -> impl Iterator<Item = Place> + '_ {
+    let head = disputed.or(candidate.named()).unwrap_or_default();
     let effect = candidate.operation().and_then(|operation| match operation {
         Operation::Open { .. } => Some(Place::Open(head)),
         Operation::Deposit(_)
@@ -267,12 +321,16 @@ fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + 
         Operation::Close { .. } | Operation::Contest { .. } | Operation::Settle { .. } => {
             Some(Place::Dispute(head))
         }
+        Operation::Stay(_) => Some(Place::Stay(head)),
         Operation::Fanout { page, .. } => Some(Place::Page(head, page.index)),
     });
-    let place =
-        if candidate.disputed_head().is_some() { Place::DisputeInput } else { Place::Input };
+    let place = if candidate.is_dispute() { Place::DisputeInput } else { Place::Input };
     let inputs = inputs(candidate).map(place);
     let effects =
         effect.into_iter().chain(candidate.absorbs().map(move |id| Place::Absorb(head, id)));
-    inputs.chain(effects.filter(move |it| rules < Rules::V3 || matches!(it, Place::Dispute(_))))
+    inputs.chain(
+        effects.filter(move |it| {
+            rules < Rules::V3 || matches!(it, Place::Dispute(_) | Place::Stay(_))
+        }),
+    )
 }

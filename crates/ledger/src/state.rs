@@ -7,22 +7,25 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, LedgerId,
-    ListRef, Manifest, PublicKey, Terms, TransferId, Unit,
+    LifeId, ListRef, Manifest, PublicKey, Terms, TransferId, Unit,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
 use crate::amending::KeptVerdict;
+use crate::lives::Ending;
 use crate::window::Window;
 use crate::{LedgerEntry, Rules};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stage {
     Open,
     Closed { height: u64, window: Window },
     Settled { height: u64 },
+    Stayed(Ending),
 }
 
+/// One life of a head.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadRecord {
     /// That of the header.
@@ -97,9 +100,9 @@ pub(crate) struct Raised {
 
 type AddressKey = (Address, Asset, Reverse<u64>, EntryId);
 
-fn keys_of(id: HeadId, head: &HeadRecord) -> impl Iterator<Item = (PublicKey, HeadId)> {
-    let members =
-        head.manifest.members.iter().filter(|_| !matches!(head.stage, Stage::Settled { .. }));
+fn keys_of(head: &HeadRecord) -> impl Iterator<Item = (PublicKey, HeadId)> {
+    let (id, members) =
+        (head.head_id(), head.manifest.members.iter().filter(|_| !head.has_ended()));
     members.flat_map(move |card| [(card.keys.head, id), (card.keys.fuel, id)])
 }
 
@@ -168,7 +171,8 @@ pub(crate) struct State {
     pub by_address: BTreeSet<AddressKey>,
     /// The accounts whose keys are revoked, with the height of that.
     pub revocations: BTreeMap<Address, u64>,
-    pub heads: BTreeMap<HeadId, HeadRecord>,
+    /// Here and below, but for `by_key`, each life of a head counts as a head.
+    pub heads: BTreeMap<LifeId, HeadRecord>,
     /// The heads that have not settled, by their members' head keys and fuel keys.
     #[borsh(skip)]
     pub by_key: BTreeSet<(PublicKey, HeadId)>,
@@ -239,7 +243,7 @@ impl State {
     /// Makes what a snapshot leaves out.
     pub fn rebuild_indexes(&mut self) {
         self.by_address = self.entries.values().map(address_key).collect();
-        self.by_key = self.heads.iter().flat_map(|(id, head)| keys_of(*id, head)).collect();
+        self.by_key = self.heads.values().flat_map(keys_of).collect();
         self.totals = self.count_totals();
     }
 
@@ -283,6 +287,14 @@ impl State {
         }
         let old = self.swap_deposit(id, Some(new));
         self.changes.push(Change::Deposit(id, old));
+    }
+
+    /// Lets `next` go on from the first `count` deposits that the life before it absorbed.
+    pub fn pass_absorbed(&mut self, (life, next): (LifeId, LifeId), count: u64) {
+        if let Some(last) = count.checked_sub(1) {
+            self.absorptions.insert((next, last), self.absorptions[&(life, last)].clone());
+            self.changes.push(Change::Absorption(next, last));
+        }
     }
 
     pub fn add_event(&mut self, head: HeadId, height: u64, kind: EventKind) {
@@ -336,9 +348,9 @@ impl State {
     }
 
     fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {
-        let old_keys = self.heads.get(&id).into_iter().flat_map(|head| keys_of(id, head));
+        let old_keys = self.heads.get(&id).into_iter().flat_map(keys_of);
         old_keys.for_each(|key| _ = self.by_key.remove(&key));
-        self.by_key.extend(new.iter().flat_map(|head| keys_of(id, head)));
+        self.by_key.extend(new.iter().flat_map(keys_of));
         swap(
             &mut self.heads,
             &mut self.running_windows,

@@ -211,6 +211,7 @@ fn name_of(operation: &Operation) -> &'static str {
         Operation::Contest { .. } => "ledger: Contest",
         Operation::Settle { last: None, .. } => "ledger: Settle",
         Operation::Settle { .. } => "ledger: Settle with no window",
+        Operation::Stay(_) => "ledger: Stay",
         Operation::Amend { .. } => "ledger: Amend",
         Operation::Fanout { .. } => "ledger: Fanout",
         Operation::Payout { .. } => "ledger: Payout",

@@ -126,6 +126,7 @@ fn block_use(block: &Block) -> BlockUse {
             Some(Operation::Settle { .. }) => "settle",
             Some(Operation::Amend { .. }) => "amend",
             Some(Operation::Payout { .. }) => "payout",
+            Some(Operation::Stay(_)) => "stay",
             Some(Operation::Fanout { .. }) => "fanout",
             Some(Operation::Rekey(_)) => "revocation",
             Some(Operation::Link(_)) => "only for a head",

@@ -10,6 +10,7 @@ mod known_manifests;
 mod merkle_trees;
 mod receipts;
 mod signatures;
+mod stays;
 mod trades;
 mod transfers;
 mod vectors;

@@ -7,7 +7,7 @@ use headwater_format::*;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
-use crate::{accounts, addresses, beats, heads, signatures, trades, transfers};
+use crate::{accounts, addresses, beats, heads, signatures, stays, trades, transfers};
 
 /// Cases at the size limits would swamp the files.
 const LARGEST_CASE_BYTES: usize = 1024;
@@ -326,4 +326,15 @@ fn lists() {
         "lists",
         json!({ "head_id": head, "number": number, "replaced": replaced, "cases": cases }),
     );
+}
+
+#[test]
+fn stay() {
+    let (manifest, stay) = (stays::next_life().0, stays::stay());
+    let vectors = json!({
+        "last": stays::last(), "manifest": manifest, "manifest_bytes": bytes(&manifest),
+        "life": manifest.life(), "first_hash": stay.certificate.header.hash(),
+        "stay": stay, "operation_bytes": bytes(&Operation::Stay(stay.clone().into())),
+    });
+    pin("stay", vectors);
 }

@@ -64,7 +64,7 @@ impl Admission {
     }
 
     pub async fn offer(&self, candidate: Candidate) -> Outcome {
-        if candidate.disputed_head().is_some() {
+        if candidate.is_dispute() {
             return self.offer_dispute(candidate).await;
         }
         let _place = self.places.try_acquire().map_err(|_| {

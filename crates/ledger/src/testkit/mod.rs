@@ -2,6 +2,7 @@
 
 mod amending;
 mod bidder;
+mod staying;
 
 use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
@@ -79,6 +80,7 @@ pub struct TestMember {
 /// A manifest with all of its secret keys, and a header that the caller moves on as it likes.
 #[derive(Debug, Clone)]
 pub struct TestHead {
+    /// Its present life's.
     pub id: HeadId,
     pub manifest: Manifest,
     pub members: Vec<TestMember>,

@@ -136,10 +136,10 @@ impl History {
 }
 
 #[derive(Debug, Default)]
-struct Shelves(Mutex<Rows>);
+pub struct Shelves(Mutex<Rows>);
 
 impl Shelves {
-    fn store(&self, rows: Rows) {
+    pub fn store(&self, rows: Rows) {
         let mut all = self.0.lock().unwrap();
         rows.into_iter().for_each(|(shelf, rows)| all.entry(shelf).or_default().extend(rows));
     }

@@ -1,0 +1,95 @@
+# The stay: a head outlives a member
+
+## The problem
+
+When one firm is gone for good, the head settles, and every other firm must move to a new one. A model tester who tried that as a payments firm would needed 25 steps and the cold key.
+Every waiting order failed, customers' tokens and cursors died, and 1,000 card holds vanished. `wallet move` is also where testers kept finding losses, as no simulator runs it.
+
+So a head closes and is contested as before, but its settlement can be a *stay*, signed by a majority, the *stayers*. It pays everyone else, and the head goes on under the same id.
+Each stretch between settlements is a *life*. H is the header that wins the contest, M the new life's manifest, and G its first signed header. A stay that fails is a plain settlement.
+
+**No operator can order a stay yet.** [What is built](#what-is-built) is at the end. Every commit of it has a subject that begins with `Stay:`.
+
+## The rules
+
+The ledger:
+
+1. A stay comes after the window, unless H is `last`. It goes before a plain `Settle`.
+2. Every stayer's head key signs G, which the contract derives too.
+3. Every stayer's funds key signs the list and H's manifest.
+4. Stayers are over half of H's members. All may stay.
+5. M is H's manifest less the others, and names H.
+6. No stay comes between an `Amend` and its turn.
+7. The stay pays the other members and the refunds, and sets the outside owners' sum aside. G counts all this as withdrawn.
+8. G counts refunded deposits as deposited, and no later round has their events. G keeps H's unpaid list, which still drains.
+9. Deposits, closes, pages and payouts name their life.
+10. The new life opens when the stay is final. Release 0.9.0 sees the head closed for ever.
+
+Rounds:
+
+11. G is number H + 65. Nodes derive the empty rounds between. G needs no mark, and is saved once the stay is final.
+12. Once M is known, the old life's certificates above H count as none.
+13. Round H + 1 drops all entries and offers of those who were paid out, and lists no debits. Accounts' records stay.
+14. Readers date the derived rounds by the stay's block.
+15. A paid-out member's funds key is dead in the head for good. Outputs to it, links of its books and its `Rekey`s are rejected, and no deposit to it is approved. Withdrawals can still pay it.
+
+A member:
+
+16. It signs G only once the close is final.
+17. It has heard its watchtower and every stayer, has H's state, and H is no lower than its own certificate.
+18. The order needs fuel for this exit, all pages and a whole reserve.
+19. It signs again whenever H changes, and sends that to the stayers. Every stayer's guard offers the stay, and contests as usual meanwhile.
+20. Closes, alarms, stall counts, approvals and a guard's memory of its contests belong to one life. Only an operator's `close` after the signature carries over.
+21. Before it shows anything above H, it durably sets aside all that came of undone rounds.
+22. It keeps a checkpoint of H, also in its object store, until all pages are final.
+23. A group's leader signs once the order and the close are committed, and begins the life through the group's log.
+
+Readers:
+
+24. A reader never takes M from signatures. It takes M from a final block if its own owner stayed, and otherwise only from its operator's file.
+25. M replaces an announced manifest that a rollback erased.
+
+## Decisions on the ledger
+
+### A record for each life
+
+| Option | Cost |
+|---|---|
+| One record for a head, and a new field `life` in three operations and in views | New encodings for operations that 0.9.0 signs. Every follower of the ledger would be shown the new life at once, and so would be wrong until it was taught rule 24. |
+| **A record for each life, under the hash of its first manifest** | A later life's id stands in fields that are called `head`. |
+
+The first life's id is the head's. So no first-life encoding changed, the ledger's cache keeps its layout, and no new `Rules` was needed, as no old journal has a stay.
+Whatever asks for the head's id gets the first life, closed for ever. That is 0.9.0, and also every part of this release that has not been taught about stays. They can so be taught one at a time.
+
+Three rules then needed no code of their own. The old life's balance is the sum that is set aside for its pages. Its deposits are for a head that has closed. And its events are not the new life's.
+
+Withdrawals are the exception. Their numbers run on through all lives, and wallets derive their entries' ids from the head's id. So waiting lists move to the newest life, and a `Payout` finds them there whichever life it names.
+
+### Where the first design was wrong
+
+- **G does not take the close's ledger height.** That was to keep the refunded deposits' events from later rounds. Each life has its own events, so it is needless, and G has one input less.
+- **M has the refunds' count and value.** G first depended on the ledger's record too. A node with an empty disk, an archive's reader and `claim` would each have needed the ledger to replay round H + 1. Now H and M are enough.
+- **A later manifest of the life names the life itself.** Otherwise the life of a manifest without its earlier ones, as the ledger and `Manifest::at` give it, would silently have been the first.
+- **A stay does not simply outrank a `Settle` in the queue.** With one place for both, a stay at the least fee holds that place under a flood, and keeps out a `Settle` that outbids the flood. That delays one who did not consent, at no cost.
+  Letting the higher fee win would let whoever is left out end the head for one more coin. So a stay has a place of its own, and the block chooses: the stay if it buys room or ties, and otherwise the `Settle`.
+  A left-out member can still defeat a stay by buying the whole block above the stayers' bid.
+- **A `Settle` with a later header that is `last` goes before a stay.** It beats any plain `Settle` today, so a stay must not take that from its holder.
+- **A `Payout` does not wait for the new life to open.** "No operation until the stay is final" would have delayed a left-out firm's list by ten blocks.
+- **Blocks hide a stay from 0.9.0.** Its JSON parser fails on an unknown operation. One stay would have stopped its programs, in every head, from reading that page of blocks. Showing it as a `Settle` would have told `wallet move` that the head had ended.
+
+Deriving G hashes 65 headers. The contract is run under the ledger's lock, before any signature is checked, and again in every block. So it compares only M's hash, which pins H, the list and the refunds.
+G is derived once, after the signatures, outside the lock.
+
+### How it is tested
+
+`crates/ledger/tests/rules/stays.rs` has a test for each rule, and 23 mutants that each fail one. `lying_stayers.rs` draws histories in which all members but one lie, with that one's stolen head key, under floods, rollbacks and restarts.
+After each step the honest firm has exactly what H gives it, and each of its claims must land in the next block. 1,500 histories of 250 steps passed (`STAY_SEEDS=1500`), and they notice seven of the mutants by themselves.
+
+## What is built
+
+| Rules | Where | State |
+|---|---|---|
+| 1 to 10 | `format`: `stay.rs`, `life.rs`. `ledger`: `lives.rs`, `contract.rs`, `queue.rs`. `ledger-net`: `routes.rs`, `block_page.rs` | Built |
+| 11, 12 | `format`: `Header::derive_next`, `Manifest::has_undone` | The headers, and the check of certificates and receipts |
+| 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. No reader calls `enter` yet |
+| All others | | Not built |
