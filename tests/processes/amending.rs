@@ -275,7 +275,7 @@ async fn start_joiner(net: &Net, folder: &Path, api: &str, stayers: &[usize]) ->
     std::fs::write(&settings, text + "\n[history]\nfolder = 'store'\n").unwrap();
     let process = background(&["node", &settings], &folder.join("log"));
     let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
-    let client = Client::new(format!("http://{api}").as_str(), &token, None).unwrap();
+    let client = Client::new(format!("http://{api}").as_str(), &token, None).unwrap().on_its_word();
     wait_for(Some(&process), || async { Ok(client.status().await?) }).await.unwrap();
     (process, client)
 }

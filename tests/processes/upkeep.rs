@@ -34,8 +34,9 @@ pub async fn add_token(net: &Net, fields: &str) -> Client {
     let table = format!("{FIRST_TOKEN}\nfile = 'new.token'\n{fields}\n{FIRST_TOKEN}");
     edit_config(net, |config| config.replace(FIRST_TOKEN, &table));
     net.member(member(0)).signal(Signal::HUP);
-    let client =
-        Client::new(&net.plan().member(member(0)).api_url(), token.secret(), None).unwrap();
+    let client = Client::new(&net.plan().member(member(0)).api_url(), token.secret(), None)
+        .unwrap()
+        .on_its_word();
     wait_for(Some(net.member(member(0))), || async { Ok(client.manifest().await?) }).await.unwrap();
     client
 }

@@ -54,7 +54,7 @@ async fn catch_up(client: Client, address: Address) -> (f64, f64) {
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [url, token_file, pid] = &arguments[..] else { Err("give URL TOKEN_FILE PID")? };
-    let client = Client::new(url, std::fs::read_to_string(token_file)?.trim(), None)?;
+    let client = Client::new(url, std::fs::read_to_string(token_file)?.trim(), None)?.on_its_word();
 
     let (before, mut readers) = (cores_of(pid).await, JoinSet::new());
     let nobody = Address::owner_only(SecretKey::from_seed([1; 32]).public());

@@ -13,20 +13,25 @@ use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::nodes::{Fetched, Nodes, REPLY_TIMEOUT};
-use crate::old_nodes::{believed, needs_version_3};
+use crate::outcomes::Subject;
+use crate::trust::Trust;
 use crate::{Error, sizes};
 
 /// For finding the node that is to get an order.
 const CHOICE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Cheap to clone; clones share connections, and which node they use.
+///
+/// A final answer is given only with proof: see [`Self::with_manifest`] and [`Self::on_its_word`].
 #[derive(Clone)]
 pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
     token: Arc<str>,
-    head: Option<HeadId>,
+    pub(crate) head: Option<HeadId>,
+    pub(crate) trust: Trust,
     asset: Asset,
 }
 
@@ -46,6 +51,7 @@ impl Client {
             nodes: Arc::new(nodes),
             token: token.trim().into(),
             head: None,
+            trust: Trust::default(),
             asset: Asset::COIN,
         })
     }
@@ -107,17 +113,9 @@ impl Client {
     }
 
     pub async fn newest_manifest(&self) -> Result<crate::ShownManifest, Error> {
-        let shown = match self.json::<Manifest>(self.get("/v1/manifest/newest")).await {
-            Ok(newest) => {
-                newest.check().map(|()| newest).map_err(|it| Error::BadReply(it.to_string()))
-            }
-            // A node before release 0.8.0.
-            Err(error) if error.code() == Some(headwater_api::ErrorCode::NotFound) => {
-                self.manifest().await
-            }
-            Err(error) => Err(error),
-        };
-        shown.map(crate::ShownManifest)
+        let newest: Manifest = self.json(self.get("/v1/manifest/newest")).await?;
+        newest.check().map_err(|it| Error::BadReply(it.to_string()))?;
+        Ok(crate::ShownManifest(newest))
     }
 
     /// Each call has the member ask its peers again.
@@ -154,7 +152,10 @@ impl Client {
             Answer::Refused(why) if why.can_retry() && has_open_copy => {
                 Ok((Answer::Unknown, advice))
             }
-            _ => Ok((answer, advice)),
+            _ => {
+                let deadline = Instant::now() + REPLY_TIMEOUT;
+                Ok((self.proven(answer, Subject::Bytes(transfer), deadline).await?, advice))
+            }
         }
     }
 
@@ -170,13 +171,14 @@ impl Client {
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
         let Fetched { reply, has_open_copy, from } = self.answer(request).await?;
-        let answer = believed(reply.answer(), || needs_version_3(transfer));
-        let reply = (answer, advised(reply.retry_after_ms.unwrap_or(0)));
+        let reply = (reply.answer(), advised(reply.retry_after_ms.unwrap_or(0)));
         Ok(Fetched { reply, has_open_copy, from })
     }
 
+    /// An id alone proves no rejection.
     pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {
-        Ok(self.answer(self.get(&format!("/v1/transfers/{id}"))).await?.reply.answer())
+        let answer = self.answer(self.get(&format!("/v1/transfers/{id}"))).await?.reply.answer();
+        Ok(self.proven(answer, Subject::Id(id), Instant::now() + REPLY_TIMEOUT).await?)
     }
 
     /// Not yet verified: see [`Receipt::verify`].
@@ -414,10 +416,12 @@ impl Client {
     }
 
     pub async fn deposit(&self, id: DepositId) -> Result<DepositProgress, Error> {
+        self.trust.require_believed("a deposit's progress")?;
         self.json(self.get(&format!("/v1/deposits/{id}"))).await
     }
 
     pub async fn withdrawal(&self, number: u64) -> Result<WithdrawalProgress, Error> {
+        self.trust.require_believed("a withdrawal's progress")?;
         self.json(self.get(&format!("/v1/withdrawals/{number}"))).await
     }
 
@@ -501,8 +505,7 @@ impl Client {
     }
 
     fn get_in_asset(&self, path: &str) -> RequestBuilder {
-        let asset = Some(self.asset).filter(|it| !it.is_coin());
-        asset.iter().fold(self.get(path), |it, asset| it.query(&[("asset", asset)]))
+        self.get(path).query(&[("asset", self.asset)])
     }
 
     fn binary(&self, path: &str) -> RequestBuilder {
@@ -524,6 +527,7 @@ impl Client {
     }
 
     async fn feed(&self, path: &str, query: &PaymentsQuery) -> Result<Payments, Error> {
+        self.trust.require_believed("a member's feed")?;
         let request = waiting(self.get_in_asset(path), query.wait_ms).query(query);
         let has_moved = |page: &Payments| page.caught_up || Some(&page.next) != query.from.as_ref();
         self.page(request, sizes::PAYMENTS, from_json, has_moved).await

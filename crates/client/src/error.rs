@@ -15,6 +15,9 @@ pub enum Error {
          and send it again, or cancel its ids"
     )]
     MayBeTaken { url: String },
+    /// What the member says may be true all the same.
+    #[error("{0}")]
+    Unproven(String),
     #[error("the stream broke ({0}): connect again, and resend what has no final answer")]
     StreamBroken(String),
     #[error("the reply is not from a Headwater node of this version ({0}): check the URL")]

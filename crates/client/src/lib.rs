@@ -5,11 +5,12 @@ mod error;
 mod holders;
 mod journal;
 mod nodes;
-mod old_nodes;
+mod outcomes;
 pub mod service;
 mod shown_manifest;
 mod sizes;
 mod stream;
+mod trust;
 pub mod wallet;
 
 pub use client::Client;

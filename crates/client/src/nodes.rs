@@ -11,7 +11,6 @@ use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::websocket::{self, Socket};
 use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
-use reqwest::header::HeaderMap;
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout_at};
 
@@ -201,11 +200,10 @@ impl Nodes {
         self.until(Instant::now() + REPLY_TIMEOUT, asking).await
     }
 
-    pub async fn open_socket(&self, request: RequestBuilder) -> Result<(HeaderMap, Socket), Error> {
+    pub async fn open_socket(&self, request: RequestBuilder) -> Result<Socket, Error> {
         let accept = |node, response: Response| async move {
-            let headers = response.headers().clone();
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
-            Ok((headers, accepted.map_err(|error| Node::broken(&node, error.into()))?))
+            Ok(accepted.map_err(|error| Node::broken(&node, error.into()))?)
         };
         Ok(self.exchange(websocket::request(request), accept, None).await?.reply)
     }

@@ -4,22 +4,19 @@ use std::time::Duration;
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use headwater_api::{
-    ErrorBody, FORMAT_HEADER, Follow, RetryAfter, ServerFrame, StreamQuery, submit_frames,
-};
+use headwater_api::{ErrorBody, Follow, RetryAfter, ServerFrame, StreamQuery, submit_frames};
 use headwater_format::decode;
 use headwater_http::retry::advised;
 use headwater_http::websocket::{Message, Socket};
 use reqwest::Method;
 
-use crate::old_nodes::believed;
+use crate::trust::Trust;
 use crate::{Client, Error};
 
-pub struct StreamSender(SplitSink<Socket, Message>);
+pub struct StreamSender(SplitSink<Socket, Message>, Trust);
 
 pub struct StreamReceiver {
     frames: SplitStream<Socket>,
-    is_old_node: bool,
     /// For the frame to come, and for the one that was returned last.
     next_advice: Option<RetryAfter>,
     advice: Option<RetryAfter>,
@@ -31,16 +28,17 @@ impl Client {
     pub async fn stream(&self) -> Result<(StreamSender, StreamReceiver), Error> {
         let request =
             self.request(Method::GET, "/v1/stream").query(&StreamQuery { retry_after: true });
-        let (headers, socket) = self.nodes.open_socket(request).await?;
-        let ((sink, frames), is_old_node) = (socket.split(), !headers.contains_key(FORMAT_HEADER));
-        let receiver = StreamReceiver { frames, is_old_node, next_advice: None, advice: None };
-        Ok((StreamSender(sink), receiver))
+        let (sink, frames) = self.nodes.open_socket(request).await?.split();
+        let receiver = StreamReceiver { frames, next_advice: None, advice: None };
+        Ok((StreamSender(sink, self.trust.clone()), receiver))
     }
 }
 
 impl StreamSender {
     /// Sends encoded transfers at once, in order, each with a tag that its answers will carry.
+    /// It needs [`Client::on_its_word`].
     pub async fn submit(&mut self, transfers: &[(u64, impl AsRef<[u8]>)]) -> Result<(), Error> {
+        self.1.require_believed("the answers on a WebSocket")?;
         for frame in submit_frames(transfers) {
             self.0.feed(Message::Binary(frame)).await.map_err(broken)?;
         }
@@ -69,13 +67,7 @@ impl StreamReceiver {
                     self.advice = self.next_advice;
                     self.next_advice = RetryAfter::from_frame(&frame);
                     if self.next_advice.is_none() {
-                        let mut frame = decode(&frame).map_err(bad_reply)?;
-                        if let ServerFrame::Answers(answers) = &mut frame {
-                            for (_, answer) in answers {
-                                *answer = believed(*answer, || self.is_old_node);
-                            }
-                        }
-                        return Ok(frame);
+                        return decode(&frame).map_err(bad_reply);
                     }
                 }
                 Some(Message::Text(text)) => {

@@ -156,7 +156,7 @@ impl Devnet {
             Some(_) => self.root.join(layout::LEDGER_CA),
             None => self.folder(id).join(layout::TLS_CERTIFICATE),
         });
-        Ok(Client::new(urls, &self.plan.member(id).token, ca_file.as_deref())?)
+        Ok(Client::new(urls, &self.plan.member(id).token, ca_file.as_deref())?.on_its_word())
     }
 
     pub fn ledger_client(&self) -> &LedgerClient {

@@ -26,7 +26,9 @@ impl Node {
         ca_file: Option<&Path>,
     ) -> Result<Vec<Self>> {
         let node = |url: ServiceUrl| {
-            Ok(Self { client: Client::new(url, token, ca_file)?.for_head(head), member, is_own })
+            // The verifier checks what it says.
+            let client = Client::new(url, token, ca_file)?.for_head(head).on_its_word();
+            Ok(Self { client, member, is_own })
         };
         urls.into().each().into_iter().map(node).collect()
     }

@@ -68,8 +68,9 @@ impl NodeArgs {
         )
     }
 
+    /// Each command checks what it needs of the answers.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(&self.url, self.token()?.secret(), self.ca_file.as_deref())?)
+        Ok(Client::new(&self.url, self.token()?.secret(), self.ca_file.as_deref())?.on_its_word())
     }
 
     /// The one that `client` has reached comes first.

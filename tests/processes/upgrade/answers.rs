@@ -165,7 +165,12 @@ async fn feeds_go_on_from_their_old_cursors_and_receipts_are_the_same() -> Resul
         assert_eq!(receipt, told.receipt);
     }
     let url = net.plan().member(member(BOLT)).api_url();
-    check_feed(&old, &Client::new(&url, &read_secret(&token)?, None)?, &told.limited_feed).await
+    check_feed(
+        &old,
+        &Client::new(&url, &read_secret(&token)?, None)?.on_its_word(),
+        &told.limited_feed,
+    )
+    .await
 }
 
 /// A reader may take a cursor to a node that is not upgraded yet. Release 0.6.0 reads two 64-bit

@@ -278,9 +278,8 @@ pub struct SubAccounts {
 /// The wallet shows `token` only once. Its holder's ids must start with `id_prefix`.
 #[derive(Clone, Deserialize)]
 pub struct SubAccountToken {
-    /// A wallet before 0.9.0 names neither.
-    pub account: Option<String>,
-    pub sub: Option<u32>,
+    pub account: String,
+    pub sub: u32,
     pub token: String,
     pub scope: Scope,
     pub id_prefix: String,

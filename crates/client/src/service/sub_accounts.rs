@@ -57,8 +57,7 @@ impl WalletService {
         let body = json!({ "account": account, "scope": scope });
         let request = self.0.post(&format!("/v1/sub-accounts/{sub}/token")).json(&body);
         if_for_it(self.change_token(request).await?, |it: &SubAccountToken| {
-            it.sub.is_none_or(|it| it == sub)
-                && it.account.as_deref().zip(account).is_none_or(|(its, ours)| its == ours)
+            it.sub == sub && account.is_none_or(|name| name == it.account)
         })
     }
 

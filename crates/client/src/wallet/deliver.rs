@@ -7,6 +7,7 @@ use headwater_http::retry::Backoff;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::nodes::{Fetched, GRACE};
+use crate::outcomes::Subject;
 use crate::{Client, Error};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -17,11 +18,12 @@ const FIRST_SHORT_WAIT: Duration = Duration::from_millis(150);
 
 impl Client {
     /// Sends an encoded transfer until it has a final answer, sending again cannot help, or
-    /// `deadline` passes. It rides out stalls and restarts. Returns the last answer that it got.
+    /// `deadline` passes. It rides out stalls and restarts. Returns the last answer that it got, or
+    /// [`Error::Unproven`] if that is final and has no proof.
     pub async fn deliver(&self, transfer: &[u8], deadline: Instant) -> Result<Answer, Error> {
         let (mut answer, mut backoff) = (Answer::Unknown, Backoff::new(LONGEST_PAUSE));
         let first_wait = if self.nodes.are_several() { FIRST_SHORT_WAIT } else { SUBMIT_WAIT };
-        let mut next_wait = first_wait;
+        let (mut next_wait, mut unshown) = (first_wait, None);
         loop {
             let began = Instant::now();
             let wait = next_wait.min(deadline.saturating_duration_since(began));
@@ -29,8 +31,11 @@ impl Client {
             match self.nodes.until(deadline, self.offer(transfer, wait)).await {
                 Ok(Fetched { reply, from, .. }) => {
                     (stays, used) = (reply.0 == Answer::Pending, Some(from));
-                    if reply.0 != Answer::Unknown {
-                        (answer, advice) = reply;
+                    match self.proven(reply.0, Subject::Bytes(transfer), deadline).await {
+                        Ok(Answer::Unknown) => {}
+                        Ok(_) => ((answer, advice), unshown) = (reply, None),
+                        Err(it) if self.may_prove_later(&it) => unshown = Some(it),
+                        Err(it) => return Err(it.into()),
                     }
                 }
                 Err(error) if error.is_transient() => {}
@@ -49,7 +54,7 @@ impl Client {
             }
             sleep_until(resend_at).await;
         }
-        Ok(answer)
+        unshown.map_or(Ok(answer), |it| Err(it.into()))
     }
 
     /// As [`Client::deliver`], for a transfer whose input `split` makes. It sends both at once,

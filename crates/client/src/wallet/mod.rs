@@ -34,7 +34,7 @@ pub enum WalletError {
     TooLittle { address: Box<Address>, has: u128, needs: u128 },
     /// Nobody was paid. Try another member, or see [`Wallet::at_own_member`].
     #[error(
-        "the member has not shown that the entries it lists are at {0}: its history or its main ledger is away, it is older than release 0.9.0, or it lies"
+        "the member has not shown that the entries it lists are at {0}: its history or its main ledger is away, or it lies"
     )]
     Unproven(Box<Address>),
     #[error("the entries for the payment had to be merged or split first, and that failed: {}", explain(*.0))]
@@ -83,7 +83,11 @@ impl Wallet {
     }
 
     /// The firm's own member is believed when it lists entries. Any other must show what made each.
+    /// The wallet's client and its clones then ask that member for no proof either.
     pub fn at_own_member(self, is_own_member: bool) -> Self {
+        if is_own_member {
+            self.client.trust.believe();
+        }
         Self { is_own_member, ..self }
     }
 
@@ -176,8 +180,8 @@ impl Wallet {
         Ok((split, payment))
     }
 
-    /// Saves what `others` leave of `coins` as one entry. It pays only this address, so losing track
-    /// of it costs nothing.
+    /// Saves what `others` leave of `coins` as one entry. It pays only this address, so neither a
+    /// lie nor losing track of it costs anything.
     async fn merge(
         &self,
         coins: &[Unspent],
@@ -188,7 +192,7 @@ impl Wallet {
         let last = others.len();
         let merge = self.sign(coins, others, status)?;
         let (id, amount) = (EntryId::of_output(merge.id(), last), merge.body.outputs[last].amount);
-        match self.client.deliver(&encode(&merge), deadline).await? {
+        match self.client.on_its_word().deliver(&encode(&merge), deadline).await? {
             Answer::Saved { .. } => Ok(Unspent { id, amount }),
             other => Err(WalletError::Merge(other)),
         }

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use headwater_api::{ErrorCode, MAX_NAMED_ORIGINS, OriginsQuery, Unspent};
+use headwater_api::{MAX_NAMED_ORIGINS, OriginsQuery, Unspent};
 use headwater_format::{Address, Asset, Body, Entry, EntryId, Operation, decode};
 
 use crate::{Client, Error};
@@ -18,14 +18,8 @@ pub async fn proven(
     for some in listed.chunks(MAX_NAMED_ORIGINS) {
         let (mut entries, mut before) = (Vec::from_iter(some.iter().map(|it| it.id)), None);
         while !entries.is_empty() {
-            let page = match client
-                .origins(&address, &OriginsQuery { entries: entries.clone(), before })
-                .await
-            {
-                // A node before release 0.9.0.
-                Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(made),
-                page => page?,
-            };
+            let query = OriginsQuery { entries: entries.clone(), before };
+            let page = client.origins(&address, &query).await?;
             for bytes in &page.bodies {
                 let body = decode(bytes).map_err(|why| Error::BadReply(why.to_string()))?;
                 for (id, amount) in entries_made(&body, address, client.asset()) {

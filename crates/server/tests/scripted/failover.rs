@@ -61,7 +61,8 @@ async fn assert_delivers(mut rig: Rig, client: Client) {
 #[tokio::test]
 async fn a_proxys_502_is_retried() {
     let rig = Rig::start(|_| {}).await;
-    let client = Client::new(&proxy(3, &rig.url).await, rig.token(Scope::Pay).secret(), None);
+    let client = Client::new(&proxy(3, &rig.url).await, rig.token(Scope::Pay).secret(), None)
+        .map(|it| it.on_its_word());
     assert_delivers(rig, client.unwrap()).await;
 }
 
@@ -70,7 +71,7 @@ async fn calls_streams_and_transfers_go_past_frozen_and_failing_nodes() {
     let mut rig = Rig::start(|_| {}).await;
     let ((_frozen, frozen), failing) = (listen().await, proxy(usize::MAX, &rig.url).await);
     let urls = format!("{frozen}, {failing}/, {}", rig.url);
-    let client = || Client::new(&urls, rig.token(Scope::Pay).secret(), None).unwrap();
+    let client = || Client::new(&urls, rig.token(Scope::Pay).secret(), None).unwrap().on_its_word();
     let reader = client();
     assert_eq!(reader.manifest().await.unwrap(), rig.head.manifest);
     assert_eq!(reader.url(), rig.url, "it stays with the node that answered");

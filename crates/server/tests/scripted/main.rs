@@ -5,7 +5,6 @@ mod failover;
 mod following;
 mod idle_frames;
 mod masking;
-mod old_nodes;
 mod orders;
 mod outages;
 mod read_costs;

@@ -98,7 +98,7 @@ impl Rig {
 
     pub fn client(&self, scope: Scope) -> Client {
         let ca_file = self.config.tls.as_ref().map(|tls| tls.certificate.as_path());
-        Client::new(&self.url, self.token(scope).secret(), ca_file).unwrap()
+        Client::new(&self.url, self.token(scope).secret(), ca_file).unwrap().on_its_word()
     }
 
     pub async fn submission(&mut self) -> (Vec<(u64, Bytes)>, Answers) {

@@ -34,7 +34,7 @@ async fn feeding(next: &str, caught_up: bool) -> String {
 }
 
 fn client(urls: &[&str]) -> Client {
-    Client::new(&urls.join(","), "token", None).unwrap()
+    Client::new(&urls.join(","), "token", None).unwrap().on_its_word()
 }
 
 async fn deliver(urls: &[&str]) -> Answer {

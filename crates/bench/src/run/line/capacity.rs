@@ -33,8 +33,9 @@ async fn save_everything(listener: TcpListener) {
 async fn the_driver_alone() {
     const SECONDS: f64 = 6.0;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client =
-        Client::new(&format!("http://{}", listener.local_addr().unwrap()), "", None).unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "", None)
+        .unwrap()
+        .on_its_word();
     tokio::spawn(save_everything(listener));
     for rate in [20_000.0, 500_000.0] {
         let mut workload =
