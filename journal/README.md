@@ -176,6 +176,7 @@ Assets, swaps, new members, new releases, and the next head.
 - [Swaps and reservations in the wallet](decisions/trades-in-the-wallet.md)
 - [Amending an open head](decisions/amendments.md)
 - [A successor: one command that moves a firm](decisions/a-successor.md)
+- [The stay: a head outlives a member](decisions/the-stay.md)
 - [Lists of withdrawals](decisions/lists-of-withdrawals.md)
 - [Staged upgrades](decisions/staged-upgrades.md)
 - [A take-back leaves a trace on the ledger](decisions/a-trace-of-a-take-back.md)

@@ -90,6 +90,7 @@ After each step the honest firm has exactly what H gives it, and each of its cla
 | Rules | Where | State |
 |---|---|---|
 | 1 to 10 | `format`: `stay.rs`, `life.rs`. `ledger`: `lives.rs`, `contract.rs`, `queue.rs`. `ledger-net`: `routes.rs`, `block_page.rs` | Built |
-| 11, 12 | `format`: `Header::derive_next`, `Manifest::has_undone` | The headers, and the check of certificates and receipts |
+| 11, 13, 15 | `format`: `Header::end_derived`, `Manifest::takes`. `state`: `stay.rs`, `book/members.rs`, `pages.rs` | Built in the state |
+| 12 | `format`: `Manifest::has_undone` | The check of certificates and receipts |
 | 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. No reader calls `enter` yet |
 | All others | | Not built |

@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 43] = [
+const CODES: [(&str, Answer); 45] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -110,6 +110,8 @@ const CODES: [(&str, Answer); 43] = [
     ("expired", Answer::Rejected(Rejection::Expired)),
     ("head_settled", Answer::Rejected(Rejection::Settled)),
     ("input_never_made", Answer::Rejected(Rejection::InputNeverMade)),
+    ("payee_left", Answer::Rejected(Rejection::PayeeLeft)),
+    ("owner_left", Answer::Rejected(Rejection::OwnerLeft)),
     ("busy", Answer::Refused(Refusal::Busy)),
     ("stalled", Answer::Refused(Refusal::Stalled)),
     ("catching_up", Answer::Refused(Refusal::CatchingUp)),
@@ -208,9 +210,15 @@ mod tests {
             (1..=3).filter_map(move |length| decode::<Answer>(&bytes[..length]).ok())
         });
         let by = TransferId([7; 32]);
-        // These two are rejections, never refusals.
-        let impossible =
-            [Invalid::Unbalanced, Invalid::Expired, Invalid::InputNeverMade].map(not_applied);
+        // These are rejections, never refusals.
+        let impossible = [
+            Invalid::Unbalanced,
+            Invalid::Expired,
+            Invalid::InputNeverMade,
+            Invalid::PayeeLeft,
+            Invalid::OwnerLeft,
+        ]
+        .map(not_applied);
         short
             .filter(|answer| !impossible.contains(answer))
             .chain([Answer::Saved { snapshot: 9 }, Answer::Rejected(Rejection::Spent { by })])

@@ -34,6 +34,10 @@ pub enum Rejection {
     Settled,
     #[error("the transfer that would have made one of its inputs was rejected")]
     InputNeverMade,
+    #[error("{}", Invalid::PayeeLeft)]
+    PayeeLeft,
+    #[error("{}", Invalid::OwnerLeft)]
+    OwnerLeft,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -46,7 +50,7 @@ pub enum Refusal {
     CatchingUp,
     #[error("the head is ending; send it again once it has settled to learn its outcome")]
     Closing,
-    /// Never `Malformed`, `Unbalanced`, `Expired` or `InputNeverMade`: those are rejections.
+    /// Never one that [`Answer::for_invalid`] makes a rejection.
     #[error("{0}")]
     Invalid(Invalid),
     #[error("the history that would tell its outcome is not here yet; ask again, or ask another")]
@@ -96,6 +100,8 @@ impl Answer {
             Invalid::Unbalanced => Self::Rejected(Rejection::Unbalanced),
             Invalid::Expired => Self::Rejected(Rejection::Expired),
             Invalid::InputNeverMade => Self::Rejected(Rejection::InputNeverMade),
+            Invalid::PayeeLeft => Self::Rejected(Rejection::PayeeLeft),
+            Invalid::OwnerLeft => Self::Rejected(Rejection::OwnerLeft),
             other => Self::Refused(Refusal::Invalid(other)),
         }
     }

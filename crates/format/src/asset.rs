@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -225,7 +226,9 @@ impl Manifest {
     }
 
     pub fn takes(&self, deposit: &Deposit) -> bool {
+        let is_paid = |key| deposit.entries.iter().any(|it| it.address.owner == key);
         self.min_deposit(deposit.asset()).is_some_and(|least| deposit.value() >= least.into())
+            && (!self.paid_out().any(|it| is_paid(it.funds)) || mutant("deposits-to-paid-out-keys"))
     }
 
     /// Nothing prices another asset in the coin, so what the head would have taken is worth any fee.

@@ -174,13 +174,15 @@ impl Header {
     /// The first that is signed under `new`, which begins a life after this header of `old`.
     pub fn first_of_life(&self, old: &Manifest, new: &Manifest) -> Self {
         let (mut header, last) = (self.clone(), new.beginning().map_or(0, Beginning::first_signed));
-        (self.number..last).for_each(|_| header.derive_next(old, new));
+        for number in self.number..last {
+            header.begin_round(&RoundInputs::derived(number + 1), 3);
+            header.end_derived(old, new);
+        }
         header
     }
 
-    /// Turns this into the next of the derived headers with which `new` begins a life after `old`.
-    pub fn derive_next(&mut self, old: &Manifest, new: &Manifest) {
-        self.begin_round(&RoundInputs::derived(self.number + 1), 3);
+    /// Finishes a header that has begun one of the derived rounds with which `new` follows `old`.
+    pub fn end_derived(&mut self, old: &Manifest, new: &Manifest) {
         self.transfer_count = 0;
         self.set_roots(self.root_over(Vec::new()), record_hash_of(&[], &[], &[]));
         if let Some(beginning) = new.beginning().filter(|_| self.edition() < new.edition()) {

@@ -67,6 +67,10 @@ pub enum Invalid {
     WrongPrice,
     #[error("a link's `takes` must be exactly the offer that it spends, with all of its terms")]
     OtherTerms,
+    #[error("it pays a firm that the head has paid out and gone on without")]
+    PayeeLeft,
+    #[error("it is a link or a Rekey of a firm that the head has paid out and gone on without")]
+    OwnerLeft,
 }
 
 /// A fault in the body itself: no transfer with this id can ever be valid.

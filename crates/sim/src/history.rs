@@ -289,6 +289,8 @@ impl Truth<'_> {
                 makers.any(|maker| self.can_never_be_saved(maker))
             }
             Rejection::Settled => self.settled.is_some(),
+            // No head stays in this world.
+            Rejection::PayeeLeft | Rejection::OwnerLeft => false,
         }
     }
 }
@@ -352,6 +354,7 @@ fn path_of(answer: Answer) -> &'static str {
         Answer::Rejected(Rejection::Expired) => "answer: rejected, expired",
         Answer::Rejected(Rejection::InputNeverMade) => "answer: rejected, input never made",
         Answer::Rejected(Rejection::Settled) => "answer: rejected, settled",
+        Answer::Rejected(Rejection::PayeeLeft | Rejection::OwnerLeft) => "answer: rejected, left",
         Answer::Refused(Refusal::Busy) => "answer: refused, busy",
         Answer::Refused(Refusal::Stalled) => "answer: refused, stalled",
         Answer::Refused(Refusal::CatchingUp) => "answer: refused, catching up",

@@ -6,6 +6,7 @@ use crate::accounts::Records;
 use crate::book::Charges;
 use crate::checked::take_group;
 use crate::room::{RecordsMade, Rooms, WithdrawalLanes};
+use crate::stay::PaidOut;
 use crate::{Checked, State};
 
 /// The state after one round, as far as some transfers' inputs go.
@@ -18,6 +19,7 @@ pub struct Excerpt {
     unpaid: usize,
     records_made: RecordsMade,
     pub(crate) records: Records,
+    pub(crate) paid_out: PaidOut,
     /// The money inputs of each sound transfer in turn. None for one that is not unspent.
     inputs: Vec<Option<HeadEntry>>,
     /// Where each transfer's inputs end.
@@ -47,6 +49,7 @@ impl State {
             unpaid,
             records_made: self.records_made,
             records: self.accounts.records().clone(),
+            paid_out: self.paid_out.clone(),
             inputs,
             ends,
         }

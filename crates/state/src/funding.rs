@@ -10,6 +10,7 @@ use headwater_format::{
     Asset, DepositId, Entry, EntryId, EventKind, Hash, Header, List, ListRef, RoundInputs,
     approved_hash, decode, encode, unpaid_hash,
 };
+use headwater_mutants::mutant;
 
 use crate::book::Book;
 use crate::image::{Pieces, damaged};
@@ -60,6 +61,11 @@ impl Funding {
 
     pub fn approved(&self) -> Vec<DepositId> {
         self.approved.iter().map(|approval| approval.id).collect()
+    }
+
+    /// They were for the deposits of a life that has ended.
+    pub fn forget_approvals(&mut self) {
+        self.approved.retain(|_| mutant("approvals-outlive-a-stay"));
     }
 
     /// Takes in a round's ledger events, and then its unanimous approvals.

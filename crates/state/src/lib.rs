@@ -25,6 +25,7 @@ mod round;
 mod schedule;
 mod shared;
 mod slab;
+mod stay;
 mod table;
 mod turn;
 
@@ -50,6 +51,7 @@ pub use crate::redo::Recalled;
 pub use crate::room::Room;
 use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
+use crate::stay::PaidOut;
 
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
@@ -64,6 +66,7 @@ pub struct State {
     schedule: Schedule,
     max_entries: u64,
     checkpoint_transfers: u64,
+    paid_out: PaidOut,
     image: Option<Image>,
 }
 
@@ -83,6 +86,7 @@ impl State {
             schedule: Schedule::default(),
             max_entries: manifest.terms.max_entries,
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
+            paid_out: PaidOut::default(),
             image: None,
         }
     }

@@ -150,6 +150,7 @@ impl OwnLane {
         let height = soonest.min(final_height).max(header.ledger_height);
         let mut unread = entries.iter();
         check_spend_in_head(*transfer, header.head, height, |_| unread.next()?.cloned(), record)
+            .and_then(|()| excerpt.paid_out.check(&transfer.body))
             .map_err(Objection::Invalid)?;
         let payers = entries.iter().flatten().map(|it| it.entry.address);
         if traits.may_have_old_memo

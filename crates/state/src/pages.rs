@@ -70,6 +70,9 @@ impl Pages {
         let [old, new] = [&self.header, &round.header].map(|it| self.manifest.at(it.edition()));
         if old.edition() != new.edition() {
             self.book.reseat(round.header.number, old, new);
+            if new.beginning().is_some() {
+                self.book.drop_other_owners();
+            }
         }
         let mut credited = self.header.deposits.count;
         for event in &round.events {

@@ -55,7 +55,7 @@ impl State {
         self.run(parcels, events, checked, header.version_number(), header.ledger_height)
     }
 
-    fn run(
+    pub(crate) fn run(
         &mut self,
         parcels: Vec<Parcel>,
         mut events: Vec<HeadEvent>,
@@ -108,6 +108,9 @@ impl State {
         height: u64,
         run: Run,
     ) -> RoundResults {
+        if self.end_if_derived(inputs) {
+            return RoundResults::default();
+        }
         self.turn_if_due();
         let header = &mut self.header;
         header.ledger_height = height;
@@ -175,6 +178,7 @@ impl State {
         let (mut unread, body) = (spent.iter(), &sound.transfer.body);
         let record = |account: &_| records.or_initial(account);
         check_spend_in_head(sound.transfer, *head, *ledger_height, |_| unread.next(), record)?;
+        self.paid_out.check(body)?;
         let pays_from =
             |output: &OutputView| spent.iter().any(|it| it.entry.address == output.address);
         if sound.traits.may_have_old_memo

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use headwater_format::Manifest;
 
 use crate::State;
+use crate::stay::PaidOut;
 
 /// For each place under `old`, that member's place under `new`.
 pub(crate) fn new_places(old: &Manifest, new: &Manifest) -> Vec<Option<usize>> {
@@ -25,6 +26,11 @@ impl State {
         let Some(new) = known.with_hash(next) else { return };
         let old = known.at(self.header.edition());
         self.header.turn(old, new);
+        self.reseat(old, new);
+    }
+
+    /// Call once the header is under `new`.
+    pub(crate) fn reseat(&mut self, old: &Manifest, new: &Manifest) {
         self.take_terms();
         if old.funds_keys() != new.funds_keys() {
             let (places, made) = (new_places(old, new), std::mem::take(&mut self.records_made));
@@ -43,5 +49,6 @@ impl State {
         let terms = self.manifest.at(self.header.edition()).terms;
         (self.max_entries, self.checkpoint_transfers) =
             (terms.max_entries, terms.checkpoint_transfers);
+        self.paid_out = PaidOut::under(&self.manifest, self.header.edition());
     }
 }

@@ -289,7 +289,12 @@ impl SendQueue {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
             Answer::Rejected(Rejection::Spent { .. } | Rejection::InputNeverMade) => Verdict::Spent,
-            Answer::Rejected(Rejection::Expired | Rejection::Settled) => Verdict::TooLate,
+            Answer::Rejected(
+                Rejection::Expired
+                | Rejection::Settled
+                | Rejection::PayeeLeft
+                | Rejection::OwnerLeft,
+            ) => Verdict::TooLate,
             Answer::Refused(Refusal::Invalid(_)) if kind.is_bad() => {
                 Verdict::Refused { resend_us: now_us }
             }

@@ -1,8 +1,9 @@
 //! Gives the book other members.
 
 use headwater_format::Manifest;
+use headwater_mutants::mutant;
 
-use super::Book;
+use super::{Book, Slot};
 use crate::records::{Charge, NO_SLOT, OTHERS};
 use crate::turn::new_places;
 
@@ -46,6 +47,24 @@ impl Book {
             }
         }
         self.move_charges(&new_places(old, new));
+    }
+
+    /// Spends all that is no member's, as a stay has paid it out. No image may be reading the records.
+    pub fn drop_other_owners(&mut self) {
+        if mutant("paid-out-entries-stay") {
+            return;
+        }
+        let is_others = |account: u32| {
+            self.owners.slots[self.accounts.slots[account].owner.get()].member.get() == OTHERS
+        };
+        let entries = self.entries.all().filter(|(_, entry)| is_others(entry.account.get()));
+        let offers = self
+            .offers
+            .all
+            .iter()
+            .filter(|(_, it)| !self.members.contains(&it.0.entry.address.owner));
+        let slots = entries.map(|it| Slot::Entry(it.0)).chain(offers.map(|it| Slot::Offer(*it.0)));
+        Vec::from_iter(slots).into_iter().for_each(|slot| self.spend(slot));
     }
 
     /// A leaver's charges lapse. This is the one step that reads every entry, and a join skips it.

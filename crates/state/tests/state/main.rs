@@ -11,5 +11,6 @@ mod paging;
 mod room;
 mod roots;
 mod rules;
+mod stays;
 mod traffic;
 mod version_1;

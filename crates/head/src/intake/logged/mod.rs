@@ -353,6 +353,8 @@ fn reason_for(answer: Answer) -> Option<Invalid> {
         Answer::Rejected(Rejection::Unbalanced) => Invalid::Unbalanced,
         Answer::Rejected(Rejection::Expired) => Invalid::Expired,
         Answer::Rejected(Rejection::InputNeverMade) => Invalid::InputNeverMade,
+        Answer::Rejected(Rejection::PayeeLeft) => Invalid::PayeeLeft,
+        Answer::Rejected(Rejection::OwnerLeft) => Invalid::OwnerLeft,
         Answer::Refused(Refusal::Invalid(reason)) => reason,
         _ => Invalid::InputMissing,
     })
