@@ -9,7 +9,7 @@ use futures_util::stream;
 use headwater_client::Error;
 use headwater_client::api::ErrorCode;
 use headwater_client::service::{BatchItem, Order, Scope, WalletService};
-use headwater_format::HeadId;
+use headwater_format::{Address, HeadId, SecretKey};
 use serde_json::{Value, json};
 use tokio::net::TcpSocket;
 use tokio::time::Instant;
@@ -32,7 +32,7 @@ async fn a_reply_is_taken_only_if_it_names_what_was_asked() {
             "pay" => wallet.pay(&order, deadline).await.map(drop),
             "cancel" => wallet.cancel(&order, deadline).await.map(drop),
             "report" => wallet.report(&order).await.map(drop),
-            "pay_all" => wallet.pay_all(&[order], deadline).await.map(drop),
+            "pay_all" => wallet.pay_whole(&[order], deadline).await.map(drop),
             "sub_account" => wallet.sub_account(Some("desk"), 7).await.map(drop),
             "issue_token" => wallet.issue_token(Some("desk"), 7, Scope::Pay).await.map(drop),
             "statement" => wallet.statement(&Default::default()).await.map(drop),
@@ -108,4 +108,119 @@ async fn a_whole_batch_is_refused_only_if_no_wallet_may_have_it() {
         };
         assert_eq!(outcome, case["outcome"], "{}", case["name"]);
     }
+}
+
+/// `answers` gets each request's JSON, and gives a status and JSON, or None to break off.
+fn wallet_that(
+    answers: impl FnMut(Value) -> Option<(u16, Value)> + Send + 'static,
+) -> WalletService {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    let answers = Arc::new(Mutex::new(answers));
+    let answer = move |axum::Json(request)| async move {
+        match answers.lock().unwrap()(request) {
+            Some((status, reply)) => (status.try_into().unwrap(), reply.to_string().into()),
+            None => (StatusCode::OK, Body::from_stream(stream::iter([Err::<String, _>("lost")]))),
+        }
+    };
+    let router = axum::Router::new().fallback(answer);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    WalletService::new(&url, "token", None, HeadId([1; 32])).unwrap()
+}
+
+fn error(code: &str) -> Value {
+    json!({ "error": { "code": code, "message": "" } })
+}
+
+fn orders_up_to(count: u64) -> Vec<Order> {
+    Vec::from_iter((0..count).map(|row| Order { id: row.to_string(), ..Order::default() }))
+}
+
+fn wallet_for(case: Value) -> WalletService {
+    let mut replies = 0;
+    wallet_that(move |batch| {
+        let ids = Vec::from_iter(batch["payments"].as_array()?.iter().map(|it| text(&it["id"])));
+        let is_bad =
+            |id: &&str| case["bad"].as_array().is_some_and(|it| it.contains(&id.parse().unwrap()));
+        if let Some(index) = ids.iter().position(is_bad) {
+            let message = format!("at `payments[{index}]`: no");
+            let error = json!({ "code": "bad_request", "message": message, "index": index });
+            return Some((400, json!({ "error": error })));
+        }
+        let words = case["replies"].as_array()?;
+        replies += 1;
+        let mut item = match text(&words[replies.min(words.len()) - 1]) {
+            "lost" => return None,
+            word @ "unauthorized" => return Some((401, error(word))),
+            word @ "rate_limited" => return Some((429, error(word))),
+            "each_busy" => error("busy"),
+            word => json!({ "status": word, "final": word == "saved", "message": "" }),
+        };
+        let items = ids.into_iter().map(|id| {
+            item["id"] = id.into();
+            item.clone()
+        });
+        Some((200, json!({ "payments": Vec::from_iter(items) })))
+    })
+}
+
+#[tokio::test]
+async fn each_order_has_its_own_result() {
+    let cases = include_str!("../../clients/cases/batches.json");
+    for case in serde_json::from_str::<Vec<Value>>(cases).unwrap() {
+        let (name, orders) = (&case["name"], orders_up_to(case["orders"].as_u64().unwrap()));
+        let time = Duration::from_secs(if case["runs_out"] == true { 3 } else { 600 });
+        let outcome = wallet_for(case.clone()).pay_all(&orders, Instant::now() + time).await;
+        let runs: Option<Vec<(usize, String)>> =
+            serde_json::from_value(case["results"].clone()).unwrap();
+        let Some(runs) = runs else {
+            assert_eq!(outcome.unwrap_err().code(), Some(ErrorCode::Unauthorized), "{name}");
+            continue;
+        };
+        let words = runs.iter().flat_map(|(count, word)| std::iter::repeat_n(word, *count));
+        let results = outcome.unwrap_or_else(|why| panic!("{name}: {why}"));
+        assert_eq!(results.len(), orders.len(), "{name}");
+        for (row, (result, word)) in results.iter().zip(words).enumerate() {
+            let got = match result {
+                BatchItem::Report(it) => {
+                    it.code.clone().unwrap_or(format!("{:?}", it.status).to_lowercase())
+                }
+                BatchItem::Refused { error, .. } => {
+                    assert_eq!(error.in_batch.as_ref().unwrap().index, row, "{name}");
+                    assert_eq!(error.message, format!("at `payments[{row}]`: no"), "{name}");
+                    text(&json!(error.code)).into()
+                }
+            };
+            assert_eq!((result.id(), &got), (Some(&orders[row].id[..]), word), "{name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_mistake_that_needs_no_wallet_to_see_stops_all_orders() {
+    let (wallet, mut orders) = (wallet_that(|_| None), orders_up_to(1500));
+    orders.push(orders[3].clone());
+    let refusal = wallet.pay_all(&orders, Instant::now()).await.unwrap_err();
+    assert!(refusal.to_string().contains("3 and 1500"), "{refusal}");
+    let subs = Vec::from_iter((1..=10_000).chain([0]));
+    let refusal = wallet.open_sub_accounts(None, &subs).await.unwrap_err();
+    assert!(refusal.to_string().contains("number 10000 "), "{refusal}");
+}
+
+#[tokio::test]
+async fn an_error_says_how_many_sub_accounts_are_open() {
+    let address = Address::owner_only(SecretKey::generate().public()).to_string();
+    let wallet = wallet_that(move |opening| {
+        let one =
+            |sub| json!({ "account": "desk", "sub": sub, "address": address, "id_prefix": "" });
+        let opened = Vec::from_iter(opening["subs"].as_array()?.iter().map(one));
+        Some(match opening["subs"][0] == 1 {
+            true => (200, json!({ "sub_accounts": opened })),
+            false => (401, error("unauthorized")),
+        })
+    });
+    let failure = wallet.open_sub_accounts(None, &Vec::from_iter(1..=10_001)).await.unwrap_err();
+    assert!(matches!(failure, Error::CutShort { done: 10_000, .. }), "{failure}");
+    assert_eq!(failure.code(), Some(ErrorCode::Unauthorized));
 }

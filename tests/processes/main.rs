@@ -8,6 +8,7 @@ mod balancer;
 mod bench;
 mod broken_disks;
 mod client_cases;
+mod client_fields;
 mod client_lies;
 mod commands;
 mod deposit_tags;

@@ -173,11 +173,22 @@ def test_an_order_expires_and_a_whole_batch_takes_all_ids_or_none(service: Walle
 
     # Only a batch that is sent in one piece is refused for its last order.
     wages = [Order(id=f"whole-{number}", to=PAYEE, amount=1) for number in range(1200)]
-    with pytest.raises(ApiError, match="insufficient_funds"):
+    with pytest.raises(ApiError, match="insufficient_funds") as raised:
         service.pay_all([*wages, Order(id="bonus", to=PAYEE, amount=2**60)], whole=True)
+    assert [(it.account, it.needs) for it in raised.value.short] == [("desk", 2**60 + 1200)]
     with pytest.raises(ApiError, match="not_found"):
         service.report("whole-0")
     assert [it.status for it in service.pay_all(wages, whole=True)] == ["saved"] * 1200
+
+
+def test_a_bad_row_is_refused_alone_and_by_its_own_place(service: WalletService) -> None:
+    slips = {3: {"to": PAYEE[:-1]}, 1001: {"amount": 0}, 1199: {"reference": "x" * 37}}
+    sound = {"to": PAYEE, "amount": 1}
+    orders = [Order(id=f"row-{at}", **sound | slips.get(at, {})) for at in range(1200)]
+    results = service.pay_all(orders)
+    refused = {at: it.error.index for at, it in enumerate(results) if isinstance(it, Refused)}
+    assert refused == {at: at for at in slips}
+    assert {it.status for at, it in enumerate(results) if at not in slips} == {"saved"}
 
 
 def test_a_customer_captures_cash_and_buys_a_bond(members, wallet_url, service, tmp_path):

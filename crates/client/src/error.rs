@@ -18,6 +18,9 @@ pub enum Error {
     /// What the member says may be true all the same.
     #[error("{0}")]
     Unproven(String),
+    /// For a call that opens sub-accounts.
+    #[error("the first {done} are open, and then: {cause}")]
+    CutShort { done: usize, cause: Box<Error> },
     #[error("the stream broke ({0}): connect again, and resend what has no final answer")]
     StreamBroken(String),
     #[error("the reply is not from a Headwater node of this version ({0}): check the URL")]
@@ -31,6 +34,7 @@ impl Error {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),
+            Self::CutShort { cause, .. } => cause.code(),
             _ => None,
         }
     }
@@ -38,6 +42,7 @@ impl Error {
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::MayBeTaken { .. } | Self::StreamBroken(_))
+            || matches!(self, Self::CutShort { cause, .. } if cause.is_transient())
             || self.code().is_some_and(ErrorCode::is_transient)
     }
 }

@@ -1,4 +1,4 @@
-//! Which servers may hold a whole batch, or an order to end the head. A refusal speaks only for the try that gets it.
+//! Which servers may hold a batch, or an order to end the head. A refusal speaks only for the try that gets it.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -38,6 +38,10 @@ impl Holders {
         if code.http_status() < 500 || code == ErrorCode::Busy || is_unready {
             self.note_over(server);
         }
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.servers().is_empty()
     }
 
     /// A refusal stands only if no holder is left.

@@ -5,9 +5,9 @@
 use std::fmt;
 
 use headwater_api::ApiError;
-use headwater_format::{Address, EntryId, HeadAddress, HeadId, TransferId, Unit};
+use headwater_format::{Address, EntryId, HeadAddress, HeadId, Sum, TransferId, Unit};
 use serde::{Deserialize, Serialize};
-use serde_with::{DisplayFromStr, SerializeDisplay, serde_as, skip_serializing_none};
+use serde_with::{DisplayFromStr, SerializeDisplay, hex::Hex, serde_as, skip_serializing_none};
 
 use super::{Offer, Price};
 
@@ -47,7 +47,7 @@ impl Order {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OrderStatus {
     Pending,
@@ -55,12 +55,17 @@ pub enum OrderStatus {
     Cancelled,
     Failed,
     Stopped,
+    /// No wallet says this: a call for many orders has had no report of this one.
+    #[default]
+    Unknown,
 }
 
 /// Until it is final, send the same order again, and never pay another way.
 #[serde_as]
-#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Deserialize)]
 pub struct Report {
+    /// The only head that it speaks for.
+    pub head: Option<HeadId>,
     /// None in a list, for an id that this wallet was never told.
     pub id: Option<String>,
     pub status: OrderStatus,
@@ -74,6 +79,8 @@ pub struct Report {
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub amount: Option<u64>,
     pub reference: Option<String>,
+    pub kind: Option<String>,
+    pub withdrawal: Option<bool>,
     /// None for the coin.
     pub unit: Option<Unit>,
     /// The one that it ends, or has made.
@@ -111,6 +118,16 @@ pub enum BatchItem {
     },
 }
 
+impl BatchItem {
+    pub fn id(&self) -> Option<&str> {
+        match self {
+            Self::Report(report) => report.id.as_deref(),
+            Self::Refused { id, .. } => Some(id),
+        }
+    }
+}
+
+#[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct Page<T> {
     /// Oldest first. A page can be empty before the end.
@@ -119,6 +136,15 @@ pub struct Page<T> {
     /// The next request's `from`.
     pub next: String,
     pub caught_up: bool,
+    /// For new money: former addresses that are not in the feed.
+    #[serde(default)]
+    pub left_out: Vec<Address>,
+    /// For a statement that begins at the head's start: the balance after this page.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub balance: Option<i128>,
+    /// For a statement. None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
 }
 
 /// The sub-accounts that a feed is of.
@@ -195,7 +221,10 @@ pub struct Incoming {
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub returned: Option<u64>,
     pub from: Vec<Address>,
+    /// None if it is empty or is not text.
     pub reference: Option<String>,
+    #[serde_as(as = "Hex")]
+    pub reference_hex: Vec<u8>,
     pub transfer: TransferId,
     pub snapshot: u64,
     pub time: String,
@@ -261,9 +290,11 @@ pub struct SubAccount {
     pub sub: u32,
     /// To hand to those who are to pay this customer.
     pub address: HeadAddress,
-    /// Only where it is looked up or listed, and a member has answered.
+    /// Of the coin. Only where it is looked up or listed, and a member has answered.
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub available: Option<u64>,
+    /// The same for each other asset.
+    pub assets: Option<Vec<Sum>>,
     pub token_scope: Option<Scope>,
     pub id_prefix: String,
 }
@@ -276,20 +307,11 @@ pub struct SubAccounts {
 }
 
 /// The wallet shows `token` only once. Its holder's ids must start with `id_prefix`.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 pub struct SubAccountToken {
     pub account: String,
     pub sub: u32,
     pub token: String,
     pub scope: Scope,
     pub id_prefix: String,
-}
-
-#[test]
-fn a_report_names_other_payments_under_its_id() {
-    let others = [TransferId([7; 32])];
-    let report = serde_json::json!({
-        "status": "cancelled", "final": true, "message": "", "other_payments": others,
-    });
-    assert_eq!(Report::deserialize(report).unwrap().other_payments, others);
 }

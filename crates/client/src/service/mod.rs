@@ -1,13 +1,14 @@
 //! A client of a firm's wallet service, which holds the keys and pays each id once.
 
+mod batches;
 mod messages;
+mod status;
 mod sub_accounts;
 mod trades;
 
 use std::path::Path;
 use std::time::Duration;
 
-use futures_util::stream::{self, StreamExt, TryStreamExt};
 use headwater_api::{ErrorCode, MAX_LIMIT};
 use headwater_format::HeadId;
 use headwater_http::ServiceUrl;
@@ -19,6 +20,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
 pub use messages::*;
+pub use status::*;
 pub use trades::*;
 
 use crate::client::{from_json, waiting};
@@ -27,7 +29,6 @@ use crate::{Client, Error, sizes};
 
 const WAIT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-const BATCH_ORDERS: usize = 1000;
 
 /// No error means that a payment failed, and every call is safe to repeat.
 #[derive(Clone)]
@@ -72,45 +73,6 @@ impl WalletService {
         if_for_it(self.call(request).await?, |it: &Report| it.id.as_ref() == Some(&order.id))
     }
 
-    /// As [`Self::pay`], in batches. The results are in the same order.
-    pub async fn pay_all(
-        &self,
-        orders: &[Order],
-        deadline: Instant,
-    ) -> Result<Vec<BatchItem>, Error> {
-        let mut results = Vec::new();
-        for batch in orders.chunks(BATCH_ORDERS) {
-            results.extend(self.pay_batch(batch, false, deadline).await?);
-        }
-        Ok(results)
-    }
-
-    /// As [`Self::withdraw`], in lists of up to 100. The results are in the same order.
-    pub async fn withdraw_all(
-        &self,
-        orders: &[Order],
-        deadline: Instant,
-    ) -> Result<Vec<BatchItem>, Error> {
-        let in_bulk =
-            |it: &Order| Order { bulk: Some(true), kind: Some("withdrawal".into()), ..it.clone() };
-        let orders: Vec<_> = orders.iter().map(in_bulk).collect();
-        // A batch takes minutes to become final, so enough are on their way to keep the head busy.
-        let batches: Vec<_> =
-            orders.chunks(BATCH_ORDERS).map(|it| self.pay_batch(it, false, deadline)).collect();
-        stream::iter(batches).buffered(16).try_concat().await
-    }
-
-    /// As one batch, of which the wallet takes all or none. It fails with
-    /// [`ErrorCode::InsufficientFunds`] if the account cannot cover it, and no wallet may have taken
-    /// a try of this call.
-    pub async fn pay_whole(
-        &self,
-        orders: &[Order],
-        deadline: Instant,
-    ) -> Result<Vec<BatchItem>, Error> {
-        self.pay_batch(orders, true, deadline).await
-    }
-
     /// One page of the ids that have ended. `from` is a snapshot number, or an earlier `next`.
     pub async fn payments(&self, from: &str) -> Result<Page<Report>, Error> {
         self.page(self.0.get("/v1/payments").query(&[("from", from)]), Some(from)).await
@@ -128,6 +90,11 @@ impl WalletService {
         self.page_of(query.limit.unwrap_or(MAX_LIMIT), request, query.from.as_deref()).await
     }
 
+    /// With each account's addresses and balances.
+    pub async fn status(&self) -> Result<WalletStatus, Error> {
+        self.call(self.0.get("/v1/status")).await
+    }
+
     /// From which to work out an order's `valid_until`. None until the wallet knows it.
     pub async fn ledger_height(&self) -> Result<Option<u64>, Error> {
         #[derive(Deserialize)]
@@ -135,35 +102,6 @@ impl WalletService {
             ledger_height: Option<u64>,
         }
         Ok(self.call::<Status>(self.0.get("/v1/status")).await?.ledger_height)
-    }
-
-    async fn pay_batch(
-        &self,
-        orders: &[Order],
-        whole: bool,
-        deadline: Instant,
-    ) -> Result<Vec<BatchItem>, Error> {
-        #[derive(Deserialize)]
-        struct Batch {
-            payments: Vec<BatchItem>,
-        }
-        let is_over = |item: &BatchItem| match item {
-            BatchItem::Report(report) => report.is_final,
-            BatchItem::Refused { error, .. } => !matches!(
-                error.code,
-                ErrorCode::Busy | ErrorCode::NotReady | ErrorCode::RateLimited
-            ),
-        };
-        let body = json!({ "payments": orders, "whole": whole });
-        let request = || self.0.post("/v1/batches").json(&body);
-        let are_over = |batch: &Batch| batch.payments.iter().all(is_over);
-        if_for_it(self.repeat(request, are_over, deadline).await?.payments, |items| {
-            let ids = items.iter().map(|item| match item {
-                BatchItem::Report(report) => report.id.as_ref(),
-                BatchItem::Refused { id, .. } => Some(id),
-            });
-            ids.eq(orders.iter().map(|it| Some(&it.id)))
-        })
     }
 
     async fn order(
@@ -183,38 +121,39 @@ impl WalletService {
         request: impl Fn() -> RequestBuilder,
         deadline: Instant,
     ) -> Result<Report, Error> {
-        let report = self.repeat(request, |report: &Report| report.is_final, deadline).await?;
-        if_for_it(report, |it| it.id.as_deref() == Some(id))
+        let is_done = |it: &Report| if_for_it(it.is_final, |_| it.id.as_deref() == Some(id));
+        self.repeat(request, is_done, &Holders::default(), deadline).await
     }
 
     /// Until it is done or time is up. A passing error is returned only if no try worked.
     async fn repeat<T: DeserializeOwned>(
         &self,
         request: impl Fn() -> RequestBuilder,
-        is_done: impl Fn(&T) -> bool,
+        mut is_done: impl FnMut(&T) -> Result<bool, Error>,
+        holders: &Holders,
         deadline: Instant,
     ) -> Result<T, Error> {
         let (mut backoff, mut last) = (Backoff::new(LONGEST_PAUSE), None);
-        let (nodes, holders) = (&self.0.nodes, Holders::default());
+        let nodes = &self.0.nodes;
         loop {
             let wait = WAIT.min(deadline.saturating_duration_since(Instant::now()));
             let wait_ms = wait.as_millis() as u64;
             let request = waiting(request(), Some(wait_ms)).query(&[("wait_ms", wait_ms)]);
-            let newest =
-                match nodes.until(deadline, nodes.order(request, from_json, &holders)).await {
-                    Ok(it) if is_done(&it.reply) => return Ok(it.reply),
-                    Ok(it) => {
-                        // A wallet that was replaced or cut off still reports, and only its partner can pay.
-                        nodes.leave(&it.from);
-                        Ok(it.reply)
-                    }
-                    Err(error) if error.is_transient() => last.ok_or(error),
-                    // The wallet that has taken a whole batch may come back, and pay it.
-                    Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {
-                        Ok(last.ok_or(error)?)
-                    }
-                    Err(error) => return Err(error),
-                };
+            let newest = match nodes.until(deadline, nodes.order(request, from_json, holders)).await
+            {
+                Ok(it) if is_done(&it.reply)? => return Ok(it.reply),
+                Ok(it) => {
+                    // A wallet that was replaced or cut off still reports, and only its partner can pay.
+                    nodes.leave(&it.from);
+                    Ok(it.reply)
+                }
+                Err(error) if error.is_transient() => last.ok_or(error),
+                // The wallet that has taken a whole batch may come back, and pay it.
+                Err(error) if error.code() == Some(ErrorCode::InsufficientFunds) => {
+                    Ok(last.ok_or(error)?)
+                }
+                Err(error) => return Err(error),
+            };
             if Instant::now() >= deadline {
                 return newest;
             }

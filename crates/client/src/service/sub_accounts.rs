@@ -20,16 +20,31 @@ impl WalletService {
         account: Option<&str>,
         subs: &[u32],
     ) -> Result<Vec<SubAccount>, Error> {
+        if let Some(at) = subs.iter().position(|it| *it == 0) {
+            return Err(Error::Setup(format!("number {at} is 0, so none was opened: start at 1")));
+        }
         let mut opened = Vec::new();
         for subs in subs.chunks(BATCH_SUB_ACCOUNTS) {
-            let body = json!({ "account": account, "subs": subs });
-            let reply: SubAccounts = self.call(self.0.post("/v1/sub-accounts").json(&body)).await?;
-            opened.extend(if_for_it(reply.sub_accounts, |all| {
-                all.len() == subs.len()
-                    && all.iter().zip(subs).all(|(it, sub)| is_of(account, *sub)(it))
-            })?);
+            match self.open_some(account, subs).await {
+                Ok(more) => opened.extend(more),
+                Err(error) if opened.is_empty() => return Err(error),
+                Err(it) => return Err(Error::CutShort { done: opened.len(), cause: it.into() }),
+            }
         }
         Ok(opened)
+    }
+
+    async fn open_some(
+        &self,
+        account: Option<&str>,
+        subs: &[u32],
+    ) -> Result<Vec<SubAccount>, Error> {
+        let body = json!({ "account": account, "subs": subs });
+        let reply: SubAccounts = self.call(self.0.post("/v1/sub-accounts").json(&body)).await?;
+        if_for_it(reply.sub_accounts, |all| {
+            all.len() == subs.len()
+                && all.iter().zip(subs).all(|(it, sub)| is_of(account, *sub)(it))
+        })
     }
 
     pub async fn sub_account(&self, account: Option<&str>, sub: u32) -> Result<SubAccount, Error> {

@@ -70,12 +70,14 @@ pub struct Decision {
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub amount: Option<u64>,
     pub reference: Option<String>,
+    pub valid_until: Option<u64>,
     pub created_at: Option<String>,
 }
 
 impl Decision {
     pub fn new(id: impl Into<String>, offer: Offer) -> Self {
-        Self { id: id.into(), offer, amount: None, reference: None, created_at: None }
+        let (amount, reference, valid_until, created_at) = Default::default();
+        Self { id: id.into(), offer, amount, reference, valid_until, created_at }
     }
 }
 
