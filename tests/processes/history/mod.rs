@@ -6,6 +6,7 @@ mod new_disks;
 mod s3;
 mod stored_checkpoints;
 mod stores;
+mod versions;
 mod volumes;
 
 use std::net::TcpListener;

@@ -11,19 +11,23 @@ use axum::response::IntoResponse;
 use headwater_client::api::SnapshotsQuery;
 use headwater_devnet::Signal;
 
+use super::versions::Versions;
 use super::*;
 
 /// The least of S3: it has no bulk delete, and checks only the access key's id. As with Object Lock, an
 /// upload needs a checksum.
 #[derive(Default)]
-struct PlainS3 {
+pub struct PlainS3 {
     key_id: &'static str,
-    objects: BTreeMap<String, Bytes>,
+    pub objects: BTreeMap<String, Bytes>,
     outage: Option<Outage>,
     /// This object is listed, and cannot be read.
     cold: Option<String>,
     /// If set, the later page of each listing is refused once. Has the prefixes that are due one.
     refused: Option<BTreeSet<String>>,
+    /// Each page of a listing names a next one.
+    is_endless: bool,
+    pub versions: Option<Versions>,
 }
 
 /// A gateway's own reply to each request whose path ends in `suffix`.
@@ -54,6 +58,15 @@ async fn answer_as_s3(
     }
     if s3.cold.as_deref() == Some(path) {
         return StatusCode::FORBIDDEN.into_response();
+    }
+    let PlainS3 { versions, objects, is_endless, .. } = &mut *s3;
+    if let Some(reply) = versions.as_mut().and_then(|it| it.answer(objects, &method, path, &query))
+    {
+        return reply;
+    }
+    if *is_endless && query.contains_key("prefix") {
+        let page = "<NextContinuationToken>a b+c</NextContinuationToken>";
+        return format!("<ListBucketResult>{page}</ListBucketResult>").into_response();
     }
     let is_allowed = headers["authorization"].to_str().unwrap().contains(s3.key_id);
     let found = match (method, query.get("prefix")) {
@@ -95,7 +108,7 @@ async fn answer_as_s3(
     (stamp, found).into_response()
 }
 
-async fn start_s3(key_id: &'static str) -> (Arc<Mutex<PlainS3>>, u16) {
+pub async fn start_s3(key_id: &'static str) -> (Arc<Mutex<PlainS3>>, u16) {
     let s3 = Arc::new(Mutex::new(PlainS3 { key_id, ..Default::default() }));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap().port();
@@ -223,4 +236,11 @@ async fn a_part_that_cannot_be_read_holds_up_no_later_volume() {
     s3.lock().unwrap().cold = None;
     pair.until(|| pair.has_first(0, ".volume")).await;
     pair.assert_remembers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_that_never_ends_is_a_trouble() {
+    let (s3, port) = start_s3("tester").await;
+    s3.lock().unwrap().is_endless = true;
+    Pair::start(|at| s3_at(port, at)).await.wait_for_trouble("never ends").await;
 }

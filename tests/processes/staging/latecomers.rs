@@ -85,7 +85,7 @@ async fn a_node_that_is_linked_is_told_too() {
 
     // This program under a lower version, with the same protocol.
     let (mut bytes, version) = (std::fs::read(BINARY).unwrap(), env!("CARGO_PKG_VERSION"));
-    let lower = version.replace(|it: char| it.is_ascii_digit(), "0");
+    let lower = format!("0.0.{}", "1".repeat(version.len() - "0.0.".len()));
     let places = Vec::from_iter(memchr::memmem::find_iter(&bytes, version));
     places.into_iter().for_each(|at| bytes[at..][..lower.len()].copy_from_slice(lower.as_bytes()));
     let (old, settings) = (net.root().join("old"), nodes[1].folder.join("node.toml"));

@@ -1,12 +1,14 @@
 //! One member's place in an object store. Every call ends in time, and none is trusted.
 
+mod hidden;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use headwater_files::{Readers, create_folder, read_secret};
 use headwater_format::Manifest;
-use headwater_http::retry::Backoff;
 use headwater_store::{CHECKPOINTS_FOLDER, PartName, VolumeName};
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
@@ -15,20 +17,17 @@ use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::{sync::watch, time::timeout};
 
+pub use self::hidden::{Hidden, Place};
 use super::config::{HistoryConfig, S3Config};
 use super::gateway::Gateway;
-use super::listing::{self, NoSuchBucket, Object, S3Lister};
+use super::listing::{self, LISTING_PATIENCE, Object, within};
+use super::s3_calls::{NoSuchBucket, S3Calls};
 use crate::Config;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 
 /// A call may take this long, and as long again for each mebibyte.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// For each next step of a listing.
-const LISTING_PATIENCE: Duration = Duration::from_secs(10);
-/// For each page. A long listing would seldom get through a busy store if it began again.
-const PAGE_TRIES: usize = 6;
-const LONGEST_PAGE_PAUSE: Duration = Duration::from_millis(500);
 const LISTED_AHEAD: usize = 1000;
 /// The parts that start in each so many rounds share a subfolder. The first ones need none.
 pub const FOLDER_ROUNDS: u64 = 1_000_000;
@@ -37,7 +36,7 @@ pub const FOLDER_ROUNDS: u64 = 1_000_000;
 enum Kind {
     /// Opened at each use, as it may be a mount that comes and goes.
     Folder(PathBuf),
-    S3(Arc<dyn ObjectStore>, Arc<S3Lister>),
+    S3(Arc<dyn ObjectStore>, Arc<S3Calls>),
 }
 
 pub struct Bucket {
@@ -51,6 +50,8 @@ pub struct Bucket {
     nodes_folders: Vec<Path>,
     /// Of this node's volumes, which no other node reads or changes.
     index: Path,
+    has_versions: Arc<AtomicBool>,
+    objects_hidden: AtomicU64,
 }
 
 /// An object with the name of a part.
@@ -73,8 +74,8 @@ impl HttpConnector for Connector {
 }
 
 /// The key comes from the file alone: neither the environment nor a metadata service is asked.
-fn s3(config: &S3Config) -> Result<Kind> {
-    let client = Gateway::new(&config.endpoint, config.ca_file.as_deref());
+fn s3(config: &S3Config, has_versions: &Arc<AtomicBool>) -> Result<Kind> {
+    let client = Gateway::new(&config.endpoint, config.ca_file.as_deref(), has_versions.clone());
     let client = HttpClient::new(client.context("`history.s3.endpoint`")?);
     let credentials = read_secret(&config.credentials_file);
     let credentials = credentials.context("`history.s3.credentials_file`")?;
@@ -99,41 +100,17 @@ fn s3(config: &S3Config) -> Result<Kind> {
         .with_checksum_algorithm(Checksum::SHA256)
         .with_http_connector(Connector(client.clone()));
     let bucket = config.endpoint.join(&format!("/{}", config.bucket));
-    let lister = S3Lister {
+    let calls = S3Calls {
         client,
         bucket: bucket.expose_secret().parse().context("`history.s3.endpoint`")?,
         region: config.region.clone(),
         credential: AwsCredential { key_id: id.into(), secret_key: secret.into(), token: None },
     };
-    Ok(Kind::S3(Arc::new(store.build().context("`history.s3`")?), Arc::new(lister)))
-}
-
-async fn within<T>(patience: Duration, call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(patience, call).await.context("it did not answer in time")?
+    Ok(Kind::S3(Arc::new(store.build().context("`history.s3`")?), Arc::new(calls)))
 }
 
 fn patience(bytes: u64) -> Duration {
     PATIENCE * (1 + (bytes >> 20) as u32)
-}
-
-async fn list_prefix(lister: &S3Lister, prefix: &str) -> Result<Vec<Object>> {
-    let (mut objects, mut token) = within(LISTING_PATIENCE, lister.page(prefix, None)).await?;
-    let (mut backoff, mut failures) = (Backoff::new(LONGEST_PAGE_PAUSE), 0);
-    while token.is_some() {
-        match within(LISTING_PATIENCE, lister.page(prefix, token.as_deref())).await {
-            Ok((page, next)) => {
-                objects.extend(page);
-                (token, failures) = (next, 0);
-                backoff.reset();
-            }
-            Err(error) if failures + 1 == PAGE_TRIES => return Err(error),
-            Err(_) => {
-                failures += 1;
-                backoff.wait().await;
-            }
-        }
-    }
-    Ok(objects)
 }
 
 /// An amendment can move a member to another place, but must not move its history.
@@ -157,8 +134,8 @@ fn subfolder(folder: &Path, number: u64) -> Option<Path> {
 impl Bucket {
     /// Touches neither the network nor the folder.
     pub fn new(node: &Config, manifest: &Manifest, member: usize) -> Result<Option<Self>> {
-        let config = node.history.clone();
-        let kind = config.s3.as_ref().map(s3).transpose()?;
+        let (config, (has_versions, objects_hidden)) = (node.history.clone(), <_>::default());
+        let kind = config.s3.as_ref().map(|it| s3(it, &has_versions)).transpose()?;
         let Some(kind) = kind.or(config.folder.clone().map(Kind::Folder)) else { return Ok(None) };
         let shared = folder_of(manifest, member);
         let own = node.group.as_ref().map(|group| format!("{shared}-{}", group.name));
@@ -171,7 +148,16 @@ impl Bucket {
         let nodes_folders = nodes.map(|name| Path::from(format!("{shared}-{name}"))).collect();
         let index = node.group.as_ref().map_or("index".into(), |it| format!("index-{}", it.name));
         let (index, kind) = (shared.clone().join(index), watch::Sender::new(kind));
-        Ok(Some(Self { config, kind, shared, folders, nodes_folders, index }))
+        Ok(Some(Self {
+            config,
+            kind,
+            shared,
+            folders,
+            nodes_folders,
+            index,
+            has_versions,
+            objects_hidden,
+        }))
     }
 
     pub fn keep_ms(&self) -> Option<u64> {
@@ -181,7 +167,8 @@ impl Bucket {
     /// Gives what reads the access key's file again, if there is one. After an error the old key stays.
     pub fn key_reloader(&self) -> Option<impl Fn() -> Result<()> + use<>> {
         let (config, kind) = (self.config.s3.clone()?, self.kind.clone());
-        Some(move || s3(&config).map(|new| _ = kind.send_replace(new)))
+        let has_versions = self.has_versions.clone();
+        Some(move || s3(&config, &has_versions).map(|new| _ = kind.send_replace(new)))
     }
 
     async fn store(&self) -> Result<Arc<dyn ObjectStore>> {
@@ -204,7 +191,7 @@ impl Bucket {
     }
 
     pub async fn put(&self, name: impl ToString, bytes: Vec<u8>) -> Result<()> {
-        self.write_and_compare(self.own_path(name), bytes).await
+        self.write_if_other(self.own_path(name), bytes).await
     }
 
     pub async fn put_part(&self, part: PartName, bytes: Vec<u8>) -> Result<()> {
@@ -266,7 +253,7 @@ impl Bucket {
             if self.folders[0] == *folder
                 || self.read(folder.clone().join(MANIFEST_FILE), None, 0).await?.is_some()
             {
-                self.write_and_compare(folder.clone().join(name), bytes.clone()).await?;
+                self.write_if_other(folder.clone().join(name), bytes.clone()).await?;
             }
         }
         Ok(())
@@ -291,8 +278,8 @@ impl Bucket {
 
     async fn objects_in(&self, folder: &Path) -> Result<Vec<Object>> {
         let kind = self.kind.borrow().clone();
-        let lister = match kind {
-            Kind::S3(_, lister) => lister,
+        let calls = match kind {
+            Kind::S3(_, calls) => calls,
             Kind::Folder(root) => {
                 // A mount that is missing must not pass for an empty one.
                 within(PATIENCE, self.store()).await?;
@@ -310,7 +297,7 @@ impl Bucket {
                 return Ok(all);
             }
         };
-        list_prefix(&lister, &format!("{folder}/")).await
+        calls.objects(&format!("{folder}/")).await
     }
 
     /// None if there is no such part.
@@ -333,6 +320,17 @@ impl Bucket {
         let patience = patience(bytes.len() as u64);
         within(patience, async { Ok(_ = self.store().await?.put(&path, bytes.into()).await?) })
             .await
+    }
+
+    /// For what each audit writes. In a bucket with versioning, every copy would stay.
+    async fn write_if_other(&self, path: Path, bytes: Vec<u8>) -> Result<()> {
+        let length = bytes.len() as u64;
+        let is_in_s3 = matches!(*self.kind.borrow(), Kind::S3(..));
+        let found = || within(patience(length), self.fetch(&path, None, length));
+        if is_in_s3 && found().await.is_ok_and(|it| it.as_ref() == Some(&bytes)) {
+            return Ok(());
+        }
+        self.write_and_compare(path, bytes).await
     }
 
     /// A gateway can report success for a write that it never passed on.
@@ -371,14 +369,14 @@ impl Bucket {
 
     /// None if there is no such object. Of a server's replies, only a listing shows whose it is.
     async fn size_of(&self, path: &Path) -> Result<Option<u64>> {
-        let Kind::S3(_, lister) = self.kind.borrow().clone() else {
+        let Kind::S3(_, calls) = self.kind.borrow().clone() else {
             let head = async { Ok(self.store().await?.head(path).await) };
             return match within(PATIENCE, head).await? {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => Ok(Some(found?.size)),
             };
         };
-        match list_prefix(&lister, path.as_ref()).await {
+        match within(3 * LISTING_PATIENCE, calls.objects(path.as_ref())).await {
             Err(error) if error.is::<NoSuchBucket>() => Ok(None),
             listed => Ok(listed?.iter().find(|it| it.name.is_empty()).map(|it| it.bytes)),
         }
@@ -432,6 +430,11 @@ impl Bucket {
         Ok(())
     }
 
+    /// How many of this process's deletes have only hidden their objects.
+    pub fn objects_hidden(&self) -> u64 {
+        self.objects_hidden.load(Relaxed)
+    }
+
     async fn remove(&self, path: Path) -> Result<()> {
         within(PATIENCE, async {
             match self.store().await?.delete(&path).await {
@@ -439,7 +442,9 @@ impl Bucket {
                 deleted => Ok(deleted?),
             }
         })
-        .await
+        .await?;
+        self.objects_hidden.fetch_add(self.has_versions().into(), Relaxed);
+        Ok(())
     }
 }
 
@@ -453,6 +458,8 @@ async fn a_late_part_goes_into_a_subfolder_and_is_also_found_where_earlier_relea
         nodes_folders: Vec::new(),
         index: shared.clone().join("index"),
         shared,
+        has_versions: Default::default(),
+        objects_hidden: Default::default(),
     };
     let [old, new] = [7, 8].map(|it| format!("00000300000{it}-00000300000{it}-0-3-{:016}.part", 0));
     let [old, new] = [old, new].map(|name| PartName::parse(&name).unwrap());

@@ -1,17 +1,15 @@
 //! Lists a folder of an object store, whatever else has been put into it.
-//!
-//! The library fails a whole listing for one name that it could not open, such as `a//b`.
 
 use std::fs::DirEntry;
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
-use object_store::aws::{AwsAuthorizer, AwsCredential};
-use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
-use serde::Deserialize;
-use url::Url;
+use anyhow::{Context, Result};
+use tokio::time::timeout;
+
+/// For each next step of a listing.
+pub const LISTING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Object {
     /// What follows the folder or prefix that was listed.
@@ -44,79 +42,8 @@ fn file_of(entry: io::Result<DirEntry>) -> Result<Option<Object>> {
     Ok(found.is_file().then_some(Object { name, bytes: found.len(), written_ms }))
 }
 
-pub struct S3Lister {
-    pub client: HttpClient,
-    pub bucket: Url,
-    pub region: String,
-    pub credential: AwsCredential,
-}
-
-/// The store's own word that the bucket is not there. Some make it only at the first write.
-#[derive(Debug, thiserror::Error)]
-#[error("it has no such bucket")]
-pub struct NoSuchBucket;
-
-/// By the root element's name, so that a gateway's page is neither.
-#[derive(Deserialize)]
-#[serde(rename_all_fields = "PascalCase")]
-enum Reply {
-    ListBucketResult(Page),
-    Error { code: String },
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Page {
-    #[serde(default)]
-    is_truncated: bool,
-    #[serde(default)]
-    contents: Vec<Row>,
-    next_continuation_token: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Row {
-    key: String,
-    size: u64,
-    last_modified: chrono::DateTime<chrono::Utc>,
-}
-
-impl S3Lister {
-    /// Also returns the `token` of the next page, if there is one.
-    pub async fn page(
-        &self,
-        prefix: &str,
-        token: Option<&str>,
-    ) -> Result<(Vec<Object>, Option<String>)> {
-        let mut url = self.bucket.clone();
-        // XML cannot hold every character of a key.
-        let query =
-            [("list-type", "2"), ("prefix", prefix), ("delimiter", "/"), ("encoding-type", "url")];
-        url.query_pairs_mut()
-            .extend_pairs(query)
-            .extend_pairs(token.map(|it| ("continuation-token", it)));
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.uri_mut() = url.as_str().parse()?;
-        AwsAuthorizer::new(&self.credential, "s3", &self.region)
-            .try_authorize(&mut request, None)?;
-        let reply = self.client.execute(request).await?;
-        let status = reply.status();
-        let body = reply.into_body().bytes().await?;
-        let page = match quick_xml::de::from_reader(&body[..]) {
-            Ok(Reply::ListBucketResult(page)) if status.is_success() => page,
-            Ok(Reply::Error { code }) if code == "NoSuchBucket" => bail!(NoSuchBucket),
-            _ => bail!("it answers a listing with {status}, and no list"),
-        };
-        let object = |Row { key, size, last_modified }| {
-            let key = percent_encoding::percent_decode_str(&key).decode_utf8_lossy();
-            let written_ms = last_modified.timestamp_millis().max(0) as u64;
-            Some(Object { name: key.strip_prefix(prefix)?.into(), bytes: size, written_ms })
-        };
-        let next = page.next_continuation_token.filter(|token| !token.is_empty());
-        ensure!(next.is_some() || !page.is_truncated, "its listing is cut short");
-        Ok((page.contents.into_iter().filter_map(object).collect(), next))
-    }
+pub async fn within<T>(patience: Duration, call: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(patience, call).await.context("it did not answer in time")?
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod gateway;
 mod joining;
 mod listing;
 mod offsite;
+mod s3_calls;
 
 use std::time::{Duration, Instant};
 use std::{fmt, io, mem::take, sync::Arc, thread};

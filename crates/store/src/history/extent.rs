@@ -57,6 +57,11 @@ impl Database {
         }
     }
 
+    /// For the status: what the object store still keeps of the objects that were deleted there.
+    pub fn note_unerased(&self, bytes: u64) {
+        *self.history().unerased_bytes.lock() = bytes;
+    }
+
     /// Rounds that were given up, where this disk shows that it had them or older ones. History that
     /// merely starts late is no loss.
     fn loss(&self) -> Option<String> {

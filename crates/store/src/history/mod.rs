@@ -135,6 +135,7 @@ pub(crate) struct History {
     ledger_header: Mutex<settling::LedgerHeader>,
     unproven: Mutex<unproven::Unproven>,
     /// By task.
+    unerased_bytes: Mutex<u64>,
     troubles: Mutex<BTreeMap<&'static str, String>>,
     /// Kept here, as the folder may be too large to list often.
     trash: Mutex<Vec<String>>,
@@ -188,6 +189,7 @@ impl History {
             has_left: false.into(),
             keep_ms: Mutex::default(),
             ledger_header: Mutex::default(),
+            unerased_bytes: Mutex::new(0),
             troubles: Mutex::new(trouble.into_iter().collect()),
             unproven: Mutex::new(unproven::Unproven::from_names(&names)),
             unclaimed: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),

@@ -41,6 +41,7 @@ pub struct Findings {
     pub checkpoint: Option<super::checkpoints::Checked>,
     /// [`Database::replaceable_loss_end`] at the last audit.
     pub loss_end: Option<u64>,
+    pub needless: super::erasing::Needless,
 }
 
 /// Or a node that is restarted often would never get to the end.
@@ -197,6 +198,8 @@ impl Offsite {
         }
         self.report("keeping a checkpoint", first_kept.as_ref().err());
         volumes?;
+        self.findings.borrow_mut().needless.parts_before = *first_kept.as_ref().unwrap_or(&0);
+        self.findings.borrow_mut().needless.audited_at = Some(Instant::now());
         let listed = self.bucket.list_volumes().await?;
         self.on_disk(|db| listed.into_iter().try_for_each(|it| db.discard_if_needless(it))).await?;
         deleted?;
@@ -240,11 +243,11 @@ impl Offsite {
 
     /// `listed` is all that belongs to that subfolder. Round `first` and all later ones stay.
     async fn delete_expired(&self, number: u64, listed: &[Listed], first: u64) -> Result<()> {
-        let Some(keep_ms) = self.bucket.keep_ms() else { return Ok(()) };
-        let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
-        // A new disk has only the head's clock to go by, so the object must be old too.
+        if self.bucket.keep_ms().is_none() {
+            return Ok(());
+        }
         let (expired, kept): (Vec<_>, Vec<_>) = (listed.iter().filter(|it| it.is_own))
-            .partition(|it| it.written_ms <= limit_ms && it.part.rounds().end <= first);
+            .partition(|it| self.has_expired(it.part, it.written_ms, first));
         for object in expired {
             self.bucket.delete(object.part).await?;
         }
@@ -252,6 +255,12 @@ impl Offsite {
         let stays_empty = kept.is_empty() && number < first / FOLDER_ROUNDS;
         *first_folder += u64::from(stays_empty && *first_folder == number);
         Ok(())
+    }
+
+    /// A new disk has only the head's clock to go by, so the object must be old too.
+    pub(super) fn has_expired(&self, part: PartName, written_ms: u64, first: u64) -> bool {
+        let is_old = |keep_ms| written_ms <= clock::now().wall_ms.saturating_sub(keep_ms);
+        self.bucket.keep_ms().is_some_and(is_old) && part.rounds().end <= first
     }
 
     async fn examine(&self, part: PartName) -> Result<()> {
@@ -281,6 +290,7 @@ impl Offsite {
         for part in damaged.into_iter().filter(|part| self.db.is_replaced(*part)) {
             // The sound part may have taken its place.
             if self.get_from_own_store(part).await?.is_some_and(|it| !part.is_name_of(&it)) {
+                self.findings.borrow_mut().needless.damaged.insert(part);
                 self.bucket.delete(part).await?;
             }
             self.findings.borrow_mut().damaged.remove(&part);

@@ -38,6 +38,7 @@ impl Offsite {
             self.db.release_base();
             uploaded?;
         }
+        self.findings.borrow_mut().needless.checkpoints_before = number;
         for outdated in listing.keys().filter(|object| object.number < number) {
             self.bucket.delete_checkpoint_object(&outdated.to_string()).await?;
         }

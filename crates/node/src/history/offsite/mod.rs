@@ -2,6 +2,7 @@
 
 mod audit;
 mod checkpoints;
+mod erasing;
 mod marker;
 mod restore;
 mod volumes;
@@ -77,6 +78,7 @@ pub fn use_bucket(
             offsite.keep_uploading(),
             offsite.keep_restoring(),
             offsite.keep_auditing(),
+            offsite.keep_erasing(),
             offsite.keep_repairing(),
             offsite.follow_manifest(),
             offsite.keep_scrubbing(),

@@ -43,6 +43,17 @@ impl VolumeName {
         format!("{:016x}/{number}", self.id)
     }
 
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// The id of the volume whose label or piece has this name.
+    pub fn id_of_object(name: &str) -> Option<u64> {
+        let Some((id, number)) = name.split_once('/') else { return Some(Self::parse(name)?.id) };
+        let any = Self { first: 1, last: 1, id: u64::from_str_radix(id, 16).ok()? };
+        (any.piece(number.parse().ok()?) == name).then_some(any.id)
+    }
+
     pub fn rounds(&self) -> Range<u64> {
         self.first..self.last + 1
     }

@@ -131,14 +131,17 @@ impl Database {
     /// this disk's own have its rounds. Audit those first, as a backup's may be gone.
     pub fn discard_if_needless(&self, name: VolumeName) -> io::Result<()> {
         let (history, file) = (self.history(), name.with(WASTE_SUFFIX));
-        let is_known =
-            self.volumes().contains(&name) || history.volumes.waste.lock().contains(&file);
-        let needless = with(history.volumes.rounds(), 0..self.deletable_before());
-        if covers(&needless, &name.rounds()) && !is_known {
+        if self.is_needless(name) && !history.volumes.waste.lock().contains(&file) {
             history.disk.create(&file)?;
             history.volumes.waste.lock().push(file);
         }
         Ok(())
+    }
+
+    /// Whether it is none of this disk's, and has expired or this disk's own have its rounds.
+    pub fn is_needless(&self, name: VolumeName) -> bool {
+        let covered = with(self.history().volumes.rounds(), 0..self.deletable_before());
+        covers(&covered, &name.rounds()) && !self.volumes().contains(&name)
     }
 
     /// The oldest go first, while the local index is too large.

@@ -1,0 +1,62 @@
+//! Following a list through its pages, from a server that need not be honest.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::time::{Duration, Instant};
+
+const MOST_PAGES: usize = 20_000;
+/// A reader that keeps them all then needs a few hundred megabytes.
+const MOST_ITEMS: usize = 2_000_000;
+const LONGEST: Duration = Duration::from_secs(3600);
+
+/// Each page is bounded by itself, and this bounds the whole.
+pub struct Pages {
+    /// Only hashes, as a cursor can be long.
+    cursors: HashSet<u64>,
+    hasher: RandomState,
+    items: usize,
+    began: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Endless {
+    #[error("its list never ends, as it leads back to an earlier page")]
+    Circle,
+    #[error("its list goes on past {MOST_ITEMS} items, {MOST_PAGES} pages or an hour")]
+    TooLong,
+}
+
+impl Pages {
+    pub fn begin() -> Self {
+        Self {
+            cursors: HashSet::new(),
+            hasher: RandomState::new(),
+            items: 0,
+            began: Instant::now(),
+        }
+    }
+
+    /// Takes a page's number of items and the cursor that follows it. Gives that back if it may be used.
+    pub fn turn<C: Hash>(&mut self, items: usize, next: Option<C>) -> Result<Option<C>, Endless> {
+        let Some(next) = next else { return Ok(None) };
+        self.items += items;
+        if !self.cursors.insert(self.hasher.hash_one(&next)) {
+            return Err(Endless::Circle);
+        }
+        let is_too_long = self.cursors.len() >= MOST_PAGES
+            || self.items >= MOST_ITEMS
+            || self.began.elapsed() > LONGEST;
+        if is_too_long { Err(Endless::TooLong) } else { Ok(Some(next)) }
+    }
+}
+
+#[test]
+fn no_list_goes_on_for_ever() {
+    let end = |items, cursor: fn(usize) -> usize| {
+        let mut pages = Pages::begin();
+        (1..).find_map(|page| Some((page, pages.turn(items, Some(cursor(page))).err()?))).unwrap()
+    };
+    assert_eq!(end(1, |page| page % 3), (4, Endless::Circle));
+    assert_eq!(end(0, |page| page), (MOST_PAGES, Endless::TooLong));
+    assert_eq!(end(1000, |page| page), (MOST_ITEMS / 1000, Endless::TooLong));
+}
