@@ -829,6 +829,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A statement that nobody signed was valid](bugs/a-statement-that-nobody-signed-was-valid.md)
 - [Former keys could cut a dated statement short](bugs/former-keys-cut-a-dated-statement-short.md)
 - [The libraries dropped a report's `other_payments`](bugs/the-libraries-dropped-other-payments.md)
+- [The libraries believed the member](bugs/the-libraries-believed-the-member.md)
+- [The libraries said less than they knew](bugs/the-libraries-said-less-than-they-knew.md)
 - [`archive save --follow` ended as the head settled](bugs/a-follower-died-as-the-head-settled.md)
 - [A leaver said to ask again for its archive, for ever](bugs/a-leaver-said-to-ask-again-for-its-archive.md)
 - [A restored leaver called a short archive whole](bugs/a-restored-leaver-called-its-archive-whole.md)
