@@ -9,7 +9,7 @@ use crate::old::LATE_RANK;
 use crate::{Order, SeriesId};
 
 /// Bounds what a thief could have a wallet keep of one id.
-const MAX_OTHER_PAYMENTS: usize = 8;
+pub(crate) const MAX_OTHER_PAYMENTS: usize = 8;
 
 /// Stands for a payment id in the book.
 #[derive(
@@ -176,6 +176,13 @@ impl Record {
     pub(crate) fn confirmed(self) -> Self {
         let rivals = self.other_payments().cloned().collect();
         Self { doubted_until_ms: None, rivals, is_confirmed: true, ..self }
+    }
+
+    /// That rival, with this record among its own.
+    pub(crate) fn behind_rival(mut self, at: usize) -> Self {
+        let mut rivals = std::mem::take(&mut self.rivals);
+        let first = std::mem::replace(&mut rivals[at], self);
+        Self { rivals, ..first }
     }
 
     pub(crate) fn other_payments(&self) -> impl Iterator<Item = &Self> {

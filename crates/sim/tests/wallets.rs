@@ -241,15 +241,11 @@ caught_by_seeds! {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a paid id reads cancelled")]
-fn a_thiefs_cancellation_in_another_book_replaces_no_payment() {
-    let verdict = simulate_wallets(72_053_064).verdict;
-    assert!(verdict.is_ok(), "known issue: a paid id reads cancelled: {verdict:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a paid id reads failed")]
-fn a_command_gives_no_later_failure_for_a_paid_id() {
-    let verdict = simulate_wallets(72_102_924).verdict;
-    assert!(verdict.is_ok(), "known issue: a paid id reads failed: {verdict:?}");
+fn no_unpaid_ending_is_told_beside_an_older_payment() {
+    for seed in [72_053_064, 72_102_924] {
+        simulate_wallets(seed).verdict.unwrap();
+        let without =
+            with_mutant("wallet-hides-an-older-payment", || simulate_wallets(seed).verdict);
+        assert_eq!(without.unwrap().unwrap_err().promise, Promise::W2);
+    }
 }

@@ -13,8 +13,8 @@ use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_
 use crate::{Time, Verifier};
 
 const MAX_ID_CHARS: usize = 128;
-pub const STOPPED: &str = "this id will not be paid from now on, but it may have been paid, in history that is gone \
-     or from an address that the wallet does not list: look it up in a statement from an archive, \
+pub const STOPPED: &str = "this id will not be paid from now on, but it may have been paid, in history that is gone, \
+     in another book or from an address that the wallet does not list: look it up in a statement from an archive, \
      and use a new id only if it is unpaid";
 
 pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
@@ -106,7 +106,12 @@ impl PaymentJson {
         let (earlier_head, head) = (*earlier, verifier.head());
         let (status, code, mut message) = describe(state);
         if !other_payments.is_empty() {
-            message += ". But another holder of the keys has paid under this id: see `other_payments` before you pay again";
+            message += match status {
+                "stopped" => ". `other_payments` has what was paid under it, by you or by a thief",
+                _ => {
+                    ". But another holder of the keys has paid under this id: see `other_payments` before you pay again"
+                }
+            };
         }
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {

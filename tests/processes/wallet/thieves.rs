@@ -52,14 +52,15 @@ async fn look(wallet: &Service, id: &str, created_at: Option<Time>) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_payment_behind_a_gap_is_saved_only_for_its_own_order_or_a_later_date() {
+async fn a_payment_behind_a_gap_is_saved_only_for_a_later_date() {
     let (firm, liar) = firm_with_liar().await;
     let firm = firm.started().await;
     firm.cancel("rent").await;
     assert_eq!(firm.pay("rent", 7).await["status"], "cancelled");
     let first_kept = firm.net.send(0, 0, 1).await;
     link_as_thief(&firm, member(0), Note::Paid(IdHash::of("rent"))).await;
-    let (wage, since) = (firm.pay("wage", 7).await, Some(Time::now()));
+    let since = Some(Time::now());
+    let wage = send_dated(&firm, "wage", since).await;
     assert_eq!(send_dated(&firm, "water", since).await["status"], "saved");
     firm.process.stop().await.unwrap();
 
@@ -70,7 +71,9 @@ async fn a_payment_behind_a_gap_is_saved_only_for_its_own_order_or_a_later_date(
     for id in ["rent", "wage", "water"] {
         assert_eq!(look(&new, id, None).await, "pruned");
     }
-    assert_eq!(new.pay("wage", 7).await, wage);
+    // A thief may have copied an order that was cancelled in the gap.
+    assert_eq!(send_dated(&new, "wage", None).await["error"]["code"], "pruned");
+    assert_eq!(send_dated(&new, "wage", since).await, wage);
     let (url, head) = (new.url.lock().unwrap().clone(), firm.net.plan().manifests[0].head_id());
     let client = WalletService::new(&url, &new.token, None, head).unwrap();
     let mut water = Order::new("water", 7, firm.payee);
@@ -78,11 +81,15 @@ async fn a_payment_behind_a_gap_is_saved_only_for_its_own_order_or_a_later_date(
     water.created_at = since.map(|it| it.to_string());
     assert_eq!(client.report(&water).await.unwrap().status, OrderStatus::Saved);
     assert_eq!(send_dated(&new, "rent", None).await["error"]["code"], "pruned");
-    assert_eq!(new.cancel("rent").await["status"], "stopped");
+    let stop = new.cancel("rent").await;
+    assert!(stop["status"] == "stopped" && stop["other_payments"][0].is_string(), "{stop}");
     for (id, status) in [("rent", "stopped"), ("wage", "saved"), ("water", "saved")] {
         assert_eq!(look(&new, id, None).await, status);
     }
-    assert_eq!(pay(&firm, &liar, "wage", "").unwrap()["id"], wage["transfer"]);
+    assert_eq!(
+        pay(&firm, &liar, "wage", &format!("--created-at {}", since.unwrap())).unwrap()["id"],
+        wage["transfer"]
+    );
     assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("--created-at"));
 
     liar.tell(Lie::None);

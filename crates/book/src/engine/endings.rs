@@ -2,8 +2,8 @@
 //!
 //! A thief with the book's key can end an id again. So an ending that follows something which this
 //! wallet cannot read, a gap or the last head's settlement, is told only once it is *confirmed*: the id
-//! was created after that, or the partner has told it. Behind a gap, a payment of the caller's very
-//! order needs neither.
+//! was created after that, or the partner has told it. That holds for a payment of the caller's very
+//! order too, as a thief can copy one that was cancelled.
 
 use std::io;
 
@@ -185,16 +185,14 @@ impl<R: Rows> Engine<R> {
         claim: Claim,
     ) -> io::Result<(Record, Finding)> {
         let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
-        if let Some(at) = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record))
-            && !self.may_follow_failure(key, &record.rivals[at], claim.created_at_ms)?
-        {
-            let mut rivals = std::mem::take(&mut record.rivals);
-            std::mem::swap(&mut record, &mut rivals[at]);
-            record.rivals = rivals;
-        }
-        // Whoever has signed it, the payee has the money.
-        if pays(&record) && !self.may_follow_failure(key, &record, claim.created_at_ms)? {
-            return Ok((record.confirmed(), Finding::Shown));
+        let rival = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record));
+        let rival = rival.map(|at| record.clone().behind_rival(at));
+        for payment in rival.iter().chain(pays(&record).then_some(&record)) {
+            if !self.may_follow_failure(key, payment, claim.created_at_ms)?
+                && !self.may_be_copy(payment, claim.created_at_ms)
+            {
+                return Ok((payment.clone().confirmed(), Finding::Shown));
+            }
         }
         record.doubted_until_ms = self.doubt_of(&record, claim.created_at_ms);
         if self.follows_failure(key, &record, claim.created_at_ms)? {

@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 
 use super::lines::{Line, Open};
 use super::{Engine, Stage};
+use crate::payment::MAX_OTHER_PAYMENTS;
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -24,8 +25,10 @@ impl<R: Rows> Engine<R> {
     pub(super) fn report_record(&self, record: Record) -> Report {
         let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some()
             || self.is_contested(&record);
-        let other_payments =
-            record.other_payments().filter_map(Record::transfer).filter(|_| !is_in_doubt).collect();
+        // A caller who reads `stopped` must be able to see whether its payee has the money.
+        let doubted = record.transfer().filter(|_| is_in_doubt);
+        let others = record.other_payments().filter_map(Record::transfer);
+        let other_payments = doubted.into_iter().chain(others).take(MAX_OTHER_PAYMENTS).collect();
         let record = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
             true => Record {
                 ending: Ending::Unpaid(Unpaid::Stopped),

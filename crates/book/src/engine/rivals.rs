@@ -126,8 +126,9 @@ impl<R: Rows> Engine<R> {
     /// they were joined. A memo's payment may have come after a sweep that is gone.
     pub(super) fn contests(&self, rival: &Record, record: &Record) -> bool {
         match record.origin {
-            _ if rival.ending == record.ending || record.doubted_until_ms.is_none() => false,
-            _ if self.is_thiefs(rival) => false,
+            _ if rival.ending == record.ending || self.is_thiefs(rival) => false,
+            _ if self.is_older_payment(rival, record) => true,
+            _ if record.doubted_until_ms.is_none() => false,
             Origin::Link { .. } => self.came_before_link(rival, record),
             _ => {
                 record.is_paid()
@@ -136,6 +137,35 @@ impl<R: Rows> Engine<R> {
                     && self.source_of(record).is_some_and(|it| self.may_lack_sweep(it))
             }
         }
+    }
+
+    /// However late it was adopted, and from wherever, it may be the firm's own: a caller who is told
+    /// that the id is unpaid would pay again.
+    fn is_older_payment(&self, rival: &Record, record: &Record) -> bool {
+        rival.is_paid()
+            && !(record.is_paid() || record.is_confirmed)
+            && rival.is_older_than(record)
+            && self.source_of(rival).is_none_or(|it| self.counts(it))
+            && !mutant("wallet-hides-an-older-payment")
+    }
+
+    /// Whether an unpaid ending may be the id's first, and this payment a thief's copy of its order.
+    pub(super) fn may_be_copy(&self, payment: &Record, created_at_ms: Option<u64>) -> bool {
+        let is_firms_first = |unpaid: &Record| {
+            payment.is_older_than(unpaid)
+                && matches!(payment.origin, Origin::Link { .. })
+                && self.source_of(payment).is_some_and(|it| self.is_firms(it))
+        };
+        let may_be_first = |it: &Record| {
+            !it.is_paid()
+                && (self.contests(it, payment) || self.contests(payment, it))
+                && !is_firms_first(it)
+        };
+        let follows_rival = payment.rivals.iter().any(may_be_first)
+            && !mutant("wallet-believes-a-copy-in-another-book");
+        let follows_gap = self.may_follow_gap(payment, created_at_ms)
+            && !mutant("wallet-believes-a-copy-behind-a-gap");
+        !payment.is_confirmed && (follows_rival || follows_gap)
     }
 
     fn came_before_link(&self, rival: &Record, link: &Record) -> bool {
@@ -259,10 +289,8 @@ impl<R: Rows> Engine<R> {
         let is_former = earlier
             .scope()
             .is_some_and(|it| self.present(it.account) == self.present(book.account));
-        // No wallet pays before its book's adoptions are complete, but one may stop ids then.
-        let is_too_early = self.completion_after(later, link.spot).is_some()
-            && (!rival.is_stopped()
-                || (rival.is_older_than(link) && !mutant("wallet-lets-a-thief-undo-a-stop")));
+        // No wallet pays before its book's adoptions are complete.
+        let is_too_early = self.completion_after(later, link.spot).is_some() && !rival.is_stopped();
         let has_left_it = rival.is_older_than(link)
             && self.was_in_book_of_payer(earlier, link, book)
             && !mutant("wallet-forgets-a-closed-books-stop");

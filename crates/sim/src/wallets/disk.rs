@@ -30,10 +30,6 @@ pub struct Disk {
     /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
-    /// The ids that it has called saved by a thief's copy, while their first ending was in a gap.
-    pub has_believed_copy: BTreeSet<String>,
-    /// The ids whose order a wallet has had while it used this disk.
-    pub ordered: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -58,7 +54,7 @@ impl Disk {
     pub fn forget_rows(&mut self) {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
-        (self.seal, self.has_believed_copy) = (Some(None), BTreeSet::new());
+        self.seal = Some(None);
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use headwater_book::*;
 
 use super::head::Head;
-use super::world::{World, owner};
+use super::world::{Wallet, World, outsider, owner};
 
 /// How far past memos that are gone a command may doubt an id.
 const COMMAND_MARGIN_MS: u64 = 3_600_000;
@@ -121,6 +121,44 @@ impl World {
             Some(())
         };
         self.heads().any(|head| in_head(head).is_some())
+    }
+
+    /// The id has a payment at an account that this wallet's file lacks, and then an unpaid link, and only
+    /// then does a book adopt that account. Either ending could be the firm's, and the other a thief's.
+    pub fn may_take_payment_for_firms(&self, wallet: usize, id: &str) -> bool {
+        let (Wallet { signers, disowned, .. }, key) = (&self.wallets[wallet], IdHash::of(id));
+        let links = self.heads().enumerate().flat_map(|(age, head)| {
+            let all =
+                head.links.iter().flat_map(|(book, all)| all.iter().map(move |it| (*book, it)));
+            all.filter(|it| !disowned.contains(&it.1.0)).filter_map(move |(account, (_, link))| {
+                let note = Note::read(&link.body.link()?.note)?;
+                Some((Scope { head: head.id, account }, (age, link.snapshot), note))
+            })
+        });
+        let links = Vec::from_iter(links);
+        let planter = outsider("planter");
+        let planted = links.iter().filter(|it| it.0.account == planter && it.2 == Note::Paid(key));
+        let own = self.invoices.all[id].paid.as_ref().and_then(|it| {
+            let age = self.heads().position(|head| head.id == it.head)?;
+            Some((Scope { head: it.head, account: it.order.from.account() }, (age, it.snapshot)))
+        });
+        let own = own.filter(|it| signers.iter().all(|own| own.address != it.0.account));
+        let adoptions = |payer: Scope| {
+            let is_it = move |note| matches!(note, Note::Book { of, .. } | Note::Memos { of, .. } if of == payer);
+            links.iter().filter(move |it| is_it(it.2))
+        };
+        let unpaid = links.iter().filter(|it| matches!(it.2, Note::Unpaid(its, _) if its == key));
+        planted.map(|it| (it.0, it.1)).chain(own).any(|(payer, paid)| {
+            let Some(adopted) = adoptions(payer).map(|it| it.1).filter(|it| *it > paid).min()
+            else {
+                return false;
+            };
+            // What is among a book's first adoptions comes before all its links.
+            let was_begun = |book: Scope| {
+                book.account == planter || adoptions(book).any(|it| it.0 == book && it.1 < adopted)
+            };
+            unpaid.clone().any(|&(book, at, _)| paid < at && at < adopted && was_begun(book))
+        })
     }
 
     pub fn lacks(&self, wallet: usize, time_ms: Option<u64>) -> bool {

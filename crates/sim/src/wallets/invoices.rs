@@ -40,10 +40,6 @@ pub struct Invoice {
     is_linked_short: bool,
     /// The time of the header in which a link or a memo first ended it.
     pub ended_ms: Option<u64>,
-    /// When an older wallet first earmarked an entry for it.
-    pub earmarked_ms: Option<u64>,
-    /// When a thief first ended it in a book of its own, and whether adopting that was its first ending.
-    pub planted: Option<(u64, bool)>,
     /// It was open when the head before settled.
     pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
@@ -347,15 +343,6 @@ impl World {
             Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
                 let is_first_loot = invoice.is_thiefs()
                     && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
-                let is_hidden = self.may_believe_copy(wallet, id);
-                // Only the caller's own order shows that its payee has the money.
-                let has_order = disk.borrow().ordered.contains(id);
-                let is_as_ordered =
-                    report.order.as_ref().is_some_and(|it| it.output == invoice.orders[0].output);
-                let passes_for_own = matches!(ending, Ending::Saved(it) if invoice.copies.contains(it))
-                    && is_as_ordered
-                    && ((is_hidden && has_order) || disk.borrow().has_believed_copy.contains(id));
-                disk.borrow_mut().has_believed_copy.extend(passes_for_own.then(|| id.clone()));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
@@ -369,7 +356,6 @@ impl World {
                                 .order
                                 .as_ref()
                                 .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
-                    Ending::Saved(_) if passes_for_own => {}
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
@@ -380,22 +366,6 @@ impl World {
             Err(why) => self.check_refusal(wallet, request, why)?,
         }
         Ok(())
-    }
-
-    /// Nothing tells a copy from the firm's own payment while the first ending is hidden, or that it
-    /// was this wallet's.
-    pub fn may_believe_copy(&self, wallet: usize, id: &str) -> bool {
-        let invoice = &self.invoices.all[id];
-        let failed_ms = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
-        // Only its earmark shows which id an older wallet's transfer has paid.
-        let first_ms = failed_ms
-            .filter(|_| invoice.has_failed_before)
-            .or(invoice.earmarked_ms)
-            .or(invoice.planted.filter(|it| it.1).map(|it| it.0))
-            .or(invoice.ended_ms);
-        !invoice.copies.is_empty()
-            && (first_ms.is_some_and(|it| self.lacks(wallet, Some(it)))
-                || self.may_take_books_for_strangers(wallet, id))
     }
 
     fn check_payment(&mut self, id: &str, transfer: TransferId, report: &Report) -> Verdict {
@@ -451,7 +421,8 @@ impl World {
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         let lacks_sweep = self.may_take_memo_for_timely(wallet, id);
-        let lacks_tie = self.may_take_books_for_strangers(wallet, id);
+        let lacks_tie = self.may_take_books_for_strangers(wallet, id)
+            || self.may_take_payment_for_firms(wallet, id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];

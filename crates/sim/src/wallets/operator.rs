@@ -110,13 +110,11 @@ impl World {
             invoice.told = invoice.has_failed_before.then_some(Unpaid::Settled);
         }
         if old_cache.is_some() {
-            let (Disk { told, taken, ended, gaps, has_believed_copy, ordered, .. }, new) =
+            let (Disk { told, taken, ended, gaps, .. }, new) =
                 (old.copy(), &mut *disk.0.borrow_mut());
             // A power cut can lose an ending that no link shows.
             let is_kept = |id: &String| told.contains_key(id) || !ended.contains(id);
             new.inherited = taken.into_iter().filter(is_kept).collect();
-            new.ordered = ordered;
-            new.has_believed_copy = has_believed_copy;
             (new.told, new.unsynced_gaps, new.gaps) = (told, gaps.clone(), gaps);
         }
         self.last_head = Some((std::mem::replace(&mut self.head, next), has_archive));

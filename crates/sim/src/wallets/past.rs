@@ -154,8 +154,6 @@ impl World {
         };
         let entry = EntryId::of_output(split.id(), 0);
         earmarks.insert(entry, (key, hash));
-        let invoice = self.invoices.all.get_mut(&self.invoices.by_key[&key]).expect("it has a key");
-        invoice.earmarked_ms.get_or_insert(self.head.time_ms(self.head.saved()));
         Ok(Some(witnessed(Body::new(vec![entry], vec![output.clone()]), [owner()])))
     }
 

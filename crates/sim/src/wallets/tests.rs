@@ -178,12 +178,13 @@ impl World {
     }
 
     /// The old book adopts nothing of the side account's, so only its place tells against the payment.
-    fn stop_and_pay_in_a_new_book(&mut self, id: &str) -> Verdict {
+    fn end_and_pay_in_a_new_book(&mut self, id: &str, why: Unpaid) -> Verdict {
         self.start(0, Role::Service, vec![account(MAIN)]);
         self.wait(2)?;
         self.invoice(id, 5);
         self.invoices.all.get_mut(id).unwrap().orders.reverse();
-        self.link_as_thief(self.address(MAIN), Note::Unpaid(IdHash::of(id), Unpaid::Stopped))?;
+        self.link_as_thief(self.address(MAIN), Note::Unpaid(IdHash::of(id), why))?;
+        self.invoices.all.get_mut(id).unwrap().is_cancelled = true;
         self.wallets[0].engine = None;
         self.bind_to_one_book(true)?;
         self.pay_as_ordered(&[owner()], self.address(SIDE), id)
@@ -215,10 +216,7 @@ fn assert_needs(
     story: impl Fn(u64) -> Verdict<Reply>,
     is_right: impl Fn(&Reply) -> bool,
 ) {
-    for seed in 0..SEEDS {
-        let reply = story(seed).unwrap();
-        assert!(is_right(&reply), "seed {seed}: {reply:?}");
-    }
+    assert_always(&story, is_right);
     let breaks = |seed| {
         with_mutant(rule, || story(seed))
             .is_some_and(|it| it.is_err_and(|it| it.promise == promise))
@@ -226,8 +224,21 @@ fn assert_needs(
     assert!((0..SEEDS).any(breaks), "nothing notices the loss of {rule}");
 }
 
+#[track_caller]
+fn assert_always(story: impl Fn(u64) -> Verdict<Reply>, is_right: impl Fn(&Reply) -> bool) {
+    for seed in 0..SEEDS {
+        let reply = story(seed).unwrap();
+        assert!(is_right(&reply), "seed {seed}: {reply:?}");
+    }
+}
+
 fn has_ended(why: Unpaid) -> impl Fn(&Reply) -> bool {
     move |reply| matches!(reply, Ok(Report { state: State::Ended { ending, .. }, .. }) if *ending == Ending::Unpaid(why))
+}
+
+/// It reads `stopped`, and names the payment that may be the firm's or a thief's.
+fn is_in_doubt(reply: &Reply) -> bool {
+    has_ended(Unpaid::Stopped)(reply) && reply.as_ref().is_ok_and(|it| it.other_payments.len() == 1)
 }
 
 fn is_too_old(reply: &Reply) -> bool {
@@ -394,10 +405,9 @@ fn an_ending_in_the_old_book_stands_against_a_thiefs_in_the_new_one() {
             Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled),
         )?;
         world.serve(1)?;
-        assert!(is_saved(&world.look(1, "rent")?));
-        world.pay(1, "rent", MAIN)
+        world.look(1, "rent")
     };
-    assert_needs("wallet-orders-books-by-adoption", Promise::W2, story, is_saved);
+    assert_needs("wallet-orders-books-by-adoption", Promise::W3, story, is_saved);
 }
 
 #[test]

@@ -199,10 +199,7 @@ impl World {
         let transfer = self.link_with(&[key("planter", 0).public()], link, None, Vec::new());
         let loot = &mut self.invoices.all.get_mut(id).expect("it is open").loot;
         loot.extend((note == Note::Paid(hash)).then(|| transfer.id()));
-        self.run_now(&transfer)?;
-        let planted = (self.head.time_ms(self.head.saved()), false);
-        self.invoices.all.get_mut(id).expect("it is open").planted.get_or_insert(planted);
-        Ok(())
+        self.run_now(&transfer).map(drop)
     }
 
     fn adopt_planted(&mut self, thief: &mut Thief, book: Address) -> Verdict {
@@ -216,7 +213,6 @@ impl World {
                 let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
                 let is_first = !invoice.has_ended();
                 invoice.forged = invoice.forged.max(Some(is_first));
-                invoice.planted.iter_mut().for_each(|it| it.1 |= is_first);
                 invoice.end_in(&self.head);
             }
         }

@@ -312,10 +312,6 @@ impl World {
         let may_have_forgotten = disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
         let tasks = order_log::read::<Task>(&disk.0.borrow().orders).tasks;
         disk.0.borrow_mut().orders = order_log::commit(head, 0, &tasks);
-        disk.0
-            .borrow_mut()
-            .ordered
-            .extend(tasks.iter().filter(|it| it.order.is_some()).map(|it| it.id.clone()));
         // A command has no file of orders.
         let tasks = if role == Role::Command { Vec::new() } else { tasks };
         // The shell does not start unless the file lists the address of each pending order.
@@ -406,16 +402,7 @@ impl World {
             return Ok(None);
         }
         self.note_request(wallet, &request);
-        let may_believe =
-            request.action.order().is_some() && self.may_believe_copy(wallet, &request.id);
         let Some((reply, effects)) = self.work(wallet, |it| it.request(request.clone())) else {
-            // The failed write may have kept the answer that nobody got.
-            self.wallets[wallet]
-                .disk
-                .0
-                .borrow_mut()
-                .has_believed_copy
-                .extend(may_believe.then_some(request.id));
             return Ok(None);
         };
         self.check_reply(wallet, &request, &reply)?;
@@ -445,19 +432,13 @@ impl World {
 
     fn note_request(&mut self, wallet: usize, request: &Request) {
         self.wallets[wallet].ids.insert(IdHash::of(&request.id), request.id.clone());
-        self.wallets[wallet]
-            .disk
-            .0
-            .borrow_mut()
-            .ordered
-            .extend(request.action.order().map(|_| request.id.clone()));
         self.invoices.note_request(request, &self.head);
     }
 
     fn release(&mut self, index: usize, effects: Effects) -> Verdict {
         let (now_ms, wallet) = (self.wall_ms(), &mut self.wallets[index]);
         let (engine, run) = (wallet.engine.as_mut().expect("it runs"), wallet.run);
-        let Effects { tasks, transfers, questions, decided, batches, notices } = effects;
+        let Effects { tasks, transfers, questions, decided, batches, notices, .. } = effects;
         let mut disk = wallet.disk.0.borrow_mut();
         disk.is_narrow |= wallet.signers.len() < self.signers.len();
         disk.seal = Some(engine.whole_sum());

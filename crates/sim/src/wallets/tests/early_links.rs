@@ -46,26 +46,26 @@ fn a_payment_stands_although_its_book_had_adopted_through_a_thiefs() {
         world.adopt_as_thief(SIDE, "planter")?;
         world.link_as_thief(world.address(SIDE), old_book)?;
         world.serve(1)?;
-        world.pay(1, "rent", MAIN)
+        world.look(1, "rent")
     };
-    assert_needs("wallet-misses-a-completion", Promise::W2, story, is_saved);
+    assert_needs("wallet-misses-a-completion", Promise::W3, story, is_saved);
 }
 
 #[test]
-fn a_stop_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
+fn an_ending_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
         world.signers.push(account(2));
-        world.stop_and_pay_in_a_new_book("rent")?;
+        world.end_and_pay_in_a_new_book("rent", Unpaid::Cancelled)?;
         world.bind_to_one_book(true)?;
         (0..2).try_for_each(|wallet| world.serve(wallet))?;
         world.pay(1, "rent", MAIN)
     };
     assert_needs(
         "wallet-believes-an-unfinished-book",
-        Promise::W2,
+        Promise::W3,
         story,
-        has_ended(Unpaid::Stopped),
+        has_ended(Unpaid::Cancelled),
     );
 }
 
@@ -110,12 +110,7 @@ fn a_stop_stands_against_a_payment_by_a_thief_who_has_made_the_new_books_adoptio
         (0..2).try_for_each(|wallet| world.serve(wallet))?;
         world.pay(1, "rent", MAIN)
     };
-    assert_needs(
-        "wallet-forgets-a-closed-books-stop",
-        Promise::W2,
-        story,
-        has_ended(Unpaid::Stopped),
-    );
+    assert_always(story, has_ended(Unpaid::Stopped));
 }
 
 #[test]
@@ -143,7 +138,15 @@ fn an_ending_stands_against_that_thief_although_the_new_book_is_a_new_account() 
             (0..2).try_for_each(|wallet| world.serve(wallet))?;
             world.pay(1, "rent", MAIN)
         };
-        assert_needs("wallet-forgets-a-closed-books-stop", Promise::W2, story, has_ended(why));
+        match why {
+            Unpaid::Stopped => assert_always(story, has_ended(why)),
+            _ => assert_needs(
+                "wallet-forgets-a-closed-books-stop",
+                Promise::W3,
+                story,
+                has_ended(why),
+            ),
+        }
     }
 }
 
@@ -386,7 +389,9 @@ fn a_request_that_is_in_conflict_confirms_no_copy() {
         world.lose_history();
         world.pay_as_ordered(&[owner()], world.address(MAIN), "rent")?;
         world.serve(1)?;
-        assert!(matches!(world.send(1, "rent", SIDE)?, Err(Refusal::Conflict(_))));
+        let created_at_ms = Some(world.wall_ms());
+        let other = Request { created_at_ms, ..world.order_for(1, "rent", SIDE) };
+        assert!(matches!(world.request(1, other)?, Some(Err(Refusal::Conflict(_)))));
         world.head.gone_through = 0;
         world.serve(1)?;
         world.pay(1, "rent", MAIN)
@@ -443,15 +448,13 @@ fn an_adopted_ending_that_turns_up_comes_before_a_copy_although_its_book_has_gro
         world.pay(1, "rent", MAIN)
     };
     let rule = "wallet-counts-only-whole-adoptions";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
-/// A late payment of the firm's looks the same: see `journal/decisions/endings-behind-a-gap.md`.
 #[test]
-#[should_panic(expected = "known issue: a thief's copy reads saved")]
 fn a_cancellation_that_is_gone_does_not_give_way_to_a_copy() {
-    let story = || {
-        let mut world = World::scripted(0, true)?;
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
         world.serve(0)?;
         world.invoice("rent", 5);
         assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
@@ -460,5 +463,5 @@ fn a_cancellation_that_is_gone_does_not_give_way_to_a_copy() {
         world.serve(1)?;
         world.pay(1, "rent", MAIN)
     };
-    assert!(!is_saved(&story().unwrap()), "known issue: a thief's copy reads saved");
+    assert_needs("wallet-believes-a-copy-behind-a-gap", Promise::W2, story, is_in_doubt);
 }

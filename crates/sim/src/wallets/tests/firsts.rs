@@ -116,7 +116,7 @@ fn a_sweep_that_turns_up_shows_that_a_payment_at_a_former_address_was_a_thiefs()
 }
 
 #[test]
-fn a_payment_is_confirmed_for_good_by_its_order_its_date_or_the_partner() -> Verdict {
+fn a_payment_is_confirmed_for_good_by_its_date_or_the_partner() -> Verdict {
     let behind_a_gap = || {
         let mut world = World::scripted(0, true)?;
         world.serve(0)?;
@@ -125,12 +125,7 @@ fn a_payment_is_confirmed_for_good_by_its_order_its_date_or_the_partner() -> Ver
     };
     let worlds: [fn() -> Verdict<World>; 2] = [behind_a_gap, || World::after_failing(0, 0, "old")];
     let ways: [fn(&mut World) -> Verdict; 3] = [
-        |world| {
-            let order = world.order_for(1, "rent", MAIN);
-            // After a settlement, only its date shows that the order had not failed.
-            let created_at_ms = order.created_at_ms.filter(|_| world.last_head.is_some());
-            world.request(1, Request { created_at_ms, ..order }).map(drop)
-        },
+        |world| world.send(1, "rent", MAIN).map(drop),
         |world| world.look_with_date(1, "rent").map(drop),
         |world| {
             world.engine(1).learn_from_partner("rent", |_| true).unwrap();

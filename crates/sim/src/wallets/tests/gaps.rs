@@ -54,13 +54,15 @@ fn history_that_turns_up_is_read_although_its_headers_all_have_one_time() {
             require!(W3, !is_too_old(&reply), "it lacks history that is there");
             Ok(reply)
         };
-        assert_needs("wallet-compares-gaps-by-time", Promise::W3, story, is_saved);
+        // What is still gone has the order's time too, and could hide an ending before a link.
+        let is_right = if is_upgraded { is_in_doubt } else { is_saved };
+        assert_needs("wallet-compares-gaps-by-time", Promise::W3, story, is_right);
     }
 }
 
 /// See `journal/decisions/endings-behind-a-gap.md`.
 #[test]
-fn behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it() -> Verdict {
+fn behind_a_gap_an_older_orders_payment_is_in_doubt_whoever_has_signed_it() -> Verdict {
     for is_thiefs in [false, true] {
         let mut world = World::scripted(0, true)?;
         world.serve(0)?;
@@ -75,7 +77,7 @@ fn behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it(
         }
         world.serve(1)?;
         assert!(is_too_old(&world.look(1, "rent")?));
-        assert!(is_saved(&world.pay(1, "rent", MAIN)?));
+        assert!(is_in_doubt(&world.pay(1, "rent", MAIN)?));
         assert_eq!(world.head.balance(outsider("payee")), 5);
         let with_history = world.look(0, cancelled)?;
         assert!(has_ended(Unpaid::Cancelled)(&with_history));

@@ -29,6 +29,25 @@ impl World {
         world.serve(1).map(|()| world)
     }
 
+    /// Past the checks, which know the id's first ending where no wallet can.
+    fn resend_unchecked(&mut self, wallet: usize, id: &str) -> Reply {
+        let request = self.order_for(wallet, id, MAIN);
+        self.engine(wallet).request(request).unwrap()
+    }
+
+    fn links_of(&self, account: usize) -> Vec<Body> {
+        self.head.links[&self.address(account)].iter().map(|it| it.1.body.clone()).collect()
+    }
+
+    /// A thief with the key can write all that a wallet would.
+    fn write_as_thief(&mut self, links: Vec<Body>) -> Verdict {
+        for link in links.into_iter().map(|it| witnessed(it, [owner()])) {
+            self.invoices.all.get_mut("rent").unwrap().copies.push(link.id());
+            assert!(self.run_now(&link)?);
+        }
+        Ok(())
+    }
+
     /// The reply of a new journal, which lacks the adoptions of the main account's closed book.
     fn after_a_copy_from(seed: u64, payer: usize) -> Verdict<Reply> {
         let mut world = World::scripted(seed, true)?;
@@ -79,9 +98,12 @@ fn another_order_does_not_fail_an_id_that_one_of_two_honest_books_has_paid() {
             world.serve(1)?;
             let other = Order::new(world.address(from), Output::new(8, outsider("payee")));
             let _ = world.engine(1).request(Request::new("rent".into(), Action::Pay(other)));
-            world.pay(1, "rent", MAIN)
+            let reply = world.resend_unchecked(1, "rent");
+            let is_unpaid = reply.is_err() || has_ended(Unpaid::Cancelled)(&reply);
+            require!(W2, !is_unpaid, "rent is paid, and reads {reply:?}");
+            Ok(reply)
         };
-        assert_needs("wallet-lets-any-order-undo-a-payment", Promise::W2, story, is_saved);
+        assert_needs("wallet-lets-any-order-undo-a-payment", Promise::W2, story, is_in_doubt);
     }
 }
 
@@ -98,7 +120,7 @@ fn the_order_that_a_joined_book_has_paid_is_never_called_unpaid() -> Verdict {
             let mut asks = world.order_for(1, "rent", SIDE);
             asks.only_asks = true;
             assert!(has_ended(Unpaid::Cancelled)(&world.engine(1).request(asks).unwrap()));
-            assert!(is_saved(&world.engine(1).request(request).unwrap()));
+            assert!(is_in_doubt(&world.engine(1).request(request).unwrap()));
         } else {
             assert!(has_ended(Unpaid::Cancelled)(&world.pay(1, "rent", SIDE)?));
             assert!(matches!(world.engine(1).request(request).unwrap(), Err(Refusal::Conflict(_))));
@@ -107,41 +129,90 @@ fn the_order_that_a_joined_book_has_paid_is_never_called_unpaid() -> Verdict {
     Ok(())
 }
 
-/// A thief's cancellation before the firm's payment looks the same: see
-/// `journal/decisions/endings-behind-a-gap.md`.
+/// The limit that `journal/decisions/endings-behind-a-gap.md` argues for.
 #[test]
-#[should_panic(expected = "known issue: an id reads stopped after a join")]
-fn a_look_gets_the_first_ending_although_a_joined_book_pays_its_id() {
-    let mut world = World::after_a_join(0).unwrap();
-    world.disowned.clear();
-    world.serve(1).unwrap();
-    let reply = world.look(1, "rent");
-    let is_right = reply.is_ok_and(|it| has_ended(Unpaid::Cancelled)(&it));
-    assert!(is_right, "known issue: an id reads stopped after a join");
+fn two_joined_books_have_the_same_links_whichever_of_them_had_the_thief() -> Verdict {
+    let [mut cancelled, mut paid] = [World::scripted(0, true)?, World::scripted(0, true)?];
+    for world in [&mut cancelled, &mut paid] {
+        world.invoice("rent", 5);
+    }
+    cancelled.start(0, Role::Service, vec![account(SIDE)]);
+    let cancellation = cancelled.cancel(0, "rent")?;
+    paid.write_as_thief(cancelled.links_of(SIDE))?;
+    paid.start(0, Role::Service, vec![account(MAIN)]);
+    let payment = paid.pay(0, "rent", MAIN)?;
+    cancelled.write_as_thief(paid.links_of(MAIN))?;
+    assert!(has_ended(Unpaid::Cancelled)(&cancellation) && is_saved(&payment));
+
+    let mut seen = Vec::new();
+    for (mut world, told) in [(cancelled, cancellation), (paid, payment)] {
+        world.wallets[0].engine = None;
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        // The journal that has told an ending keeps it.
+        assert_eq!(world.look(0, "rent")?.map(|it| it.state), told.map(|it| it.state));
+        let reply = world.resend_unchecked(1, "rent");
+        assert!(is_in_doubt(&reply), "{reply:?}");
+        let endings = |links: Vec<Body>| {
+            let is_adoption = |it: &Body| {
+                let note = it.link().and_then(|it| Note::read(&it.note));
+                matches!(note, Some(Note::Book { .. }))
+            };
+            Vec::from_iter(links.into_iter().take_while(|it| !is_adoption(it)))
+        };
+        seen.push((
+            [MAIN, SIDE].map(|it| endings(world.links_of(it))),
+            reply.unwrap().other_payments,
+        ));
+    }
+    assert_eq!(seen[0], seen[1]);
+    Ok(())
 }
 
-/// So it does here.
 #[test]
-#[should_panic(expected = "known issue: a thief's copy reads saved")]
-fn a_cancellation_stands_against_a_copy_in_a_joined_book() {
-    let copy = |world: &mut World| world.pay_as_ordered(&[owner()], world.address(MAIN), "rent");
-    let reply = World::after_a_join_with(0, copy).unwrap().pay(1, "rent", MAIN);
-    assert!(reply.is_ok_and(|it| !is_saved(&it)), "known issue: a thief's copy reads saved");
+fn a_copy_in_a_joined_book_does_not_read_saved() {
+    let story = |seed| {
+        let copy =
+            |world: &mut World| world.pay_as_ordered(&[owner()], world.address(MAIN), "rent");
+        let reply = World::after_a_join_with(seed, copy)?.resend_unchecked(1, "rent");
+        require!(W2, !is_saved(&reply), "rent was cancelled, and reads saved");
+        Ok(reply)
+    };
+    assert_needs("wallet-believes-a-copy-in-another-book", Promise::W2, story, is_in_doubt);
+}
+
+/// Only the book tells the command of the side account, which a thief's book could be as well.
+#[test]
+fn a_command_tells_no_cancellation_beside_an_older_payment_in_a_book_that_was_joined_later() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        world.start(0, Role::Service, vec![account(SIDE)]);
+        assert!(is_saved(&world.pay(0, "rent", SIDE)?));
+        world.wallets[0].engine = None;
+        let book = world.address(MAIN);
+        world.feign_adoptions(book)?;
+        world.link_as_thief(book, Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
+        world.rekey(SIDE, Some(book))?;
+        world.serve(0)?;
+        world.start(1, Role::Command, vec![account(MAIN)]);
+        world.wait(2)?;
+        world.look(1, "rent")
+    };
+    assert_needs("wallet-hides-an-older-payment", Promise::W2, story, is_in_doubt);
 }
 
 #[test]
 fn a_cancellation_stands_against_a_copy_from_its_books_account_although_its_adoptions_are_gone() {
     let story = |seed| World::after_a_copy_from(seed, MAIN);
     let rule = "wallet-takes-a-closed-book-for-a-strangers";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
-/// So does the firm's own payment, in a book that was then joined.
 #[test]
-#[should_panic(expected = "known issue: a thief's copy reads saved")]
-fn a_cancellation_stands_against_a_copy_from_another_account_although_its_adoptions_are_gone() {
-    let reply = World::after_a_copy_from(0, SIDE).unwrap();
-    assert!(!is_saved(&reply), "known issue: a thief's copy reads saved");
+fn a_copy_from_another_account_does_not_read_saved_although_its_books_adoptions_are_gone() {
+    let story = |seed| World::after_a_copy_from(seed, SIDE);
+    assert_needs("wallet-believes-a-copy-in-another-book", Promise::W2, story, is_in_doubt);
 }
 
 #[test]

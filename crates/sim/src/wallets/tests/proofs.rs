@@ -28,12 +28,17 @@ fn an_archive_that_begins_after_a_books_last_link_does_not_show_that_book_empty(
 fn a_stopped_id_stays_so_when_a_thief_pays_it_in_a_new_book_that_has_adopted_nothing_yet() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
-        world.stop_and_pay_in_a_new_book("rent")?;
+        world.end_and_pay_in_a_new_book("rent", Unpaid::Stopped)?;
         world.serve(0)?;
         world.serve(1)?;
         world.pay(1, "rent", MAIN)
     };
-    assert_needs("wallet-lets-a-thief-undo-a-stop", Promise::W2, story, has_ended(Unpaid::Stopped));
+    assert_needs(
+        "wallet-believes-a-copy-in-another-book",
+        Promise::W2,
+        story,
+        has_ended(Unpaid::Stopped),
+    );
 }
 
 #[test]
