@@ -1,6 +1,6 @@
 # A paid id reads `cancelled` after two books are joined
 
-**Open.** No fix was tried.
+**Fixed in 0.10.0.**
 
 **Found by** the lead, a model, in the last sweep of the wallets' simulator, after the product was frozen. It has not been shown on real processes.
 
@@ -8,6 +8,21 @@
 
 In a second world, a thief had adopted and ended ids, and the head had settled. A command that did not list its book was asked with a date, and said that a paid id had failed for lack of money.
 
-**Cause.** Not traced. [Rival endings](../decisions/endings-behind-a-gap.md) have no total order.
+**Cause.** In both worlds the wallet held the older payment. It dated that by its adoption, as it must for what may be a stranger's, so the thief's ending came first. [Rival endings](../decisions/endings-behind-a-gap.md) have no total order.
 
-**Test.** `a_thiefs_cancellation_in_another_book_replaces_no_payment` runs seed 72053064, and `a_command_gives_no_later_failure_for_a_paid_id` seed 72102924. Both are expected to fail.
+**Fix.** No unpaid ending is told beside an older payment that is not disowned (`is_older_payment` in `rivals.rs`). The id reads `stopped`, and names the payment. The very order is `saved` if the payment is in a book or at an address that the wallet lists. An ending that the journal has told before stays.
+
+| Whose payments count | Verdict |
+|---|---|
+| Only the firm's sources | It leaves the second seed, where a command knows of no other account. |
+| Those, and all at a wallet that does not list its book | Both seeds pass. But a command that lists the book's own account still called an id `cancelled` that a joined account had paid. No seed had shown that, and a story does. |
+| All that are not disowned | Kept. To that command a joined account and a thief's own book look alike. |
+
+**Cost.** A thief with the book's key can pay under an id in a book of its own, wait until the firm cancels that id, and adopt its book. New journals then say `stopped` for `cancelled`, until that adoption is disowned.
+
+**The simulator** excuses such a `stopped` only if the payer's account is not in that wallet's file, the unpaid link lies between the payment and its adoption, and the link's book had been begun before that adoption.
+Our first excuse lacked the last two conditions, and the mutant `wallet-believes-an-early-stop` went unnoticed under it.
+
+**Mutants.** With this rule, `wallet-orders-books-by-adoption` and `wallet-misses-a-completion` no longer give a false ending, but a needless `stopped`. Their stories sent the very order, which is `saved` either way. They now only look, and notice the loss as one of W3.
+
+**Tests.** `no_unpaid_ending_is_told_beside_an_older_payment` runs seeds 72053064 and 72102924, also without the rule. `a_command_tells_no_cancellation_beside_an_older_payment_in_a_book_that_was_joined_later` is the story.

@@ -1,6 +1,6 @@
 # A thief's payment in a joined book stops an id
 
-**Found by** the wallets' simulator, seed 62464700. **Fixed for a resend once the thief's adoption is disowned, and open otherwise.**
+**Found by** the wallets' simulator, seed 62464700. **Fixed for a resend once the thief's adoption is disowned, and a limit otherwise.**
 
 **How it showed.** The resend of an order that had expired read `stopped` at a new journal with all history.
 
@@ -17,4 +17,4 @@ A look does not decide, because the firm's own wallet may have gone on in a book
 **Cost.** After that resend, the payment's own order gets a `conflict`.
 
 **Tests.** `a_resend_gets_its_own_ending_although_a_joined_book_pays_another_order` and `another_order_does_not_fail_an_id_that_one_of_two_honest_books_has_paid` each have a mutant.
-`a_look_gets_the_first_ending_although_a_joined_book_pays_its_id` is expected to fail.
+`two_joined_books_have_the_same_links_whichever_of_them_had_the_thief` shows the limit.

@@ -1,34 +1,49 @@
 # What the wallets' simulator allows where a wallet cannot see
 
-The simulator knows each id's true first ending, and a wallet may not. It allows another answer in three cases. In each, two pasts show the wallet the same links and memos.
+The simulator knows each id's true first ending, and a wallet may not. It allows `stopped` in four cases. In each, two pasts show the wallet the same links and memos.
 
 W2 promises that a final status is true and stays "in every wallet that has its history", and that `stopped` can change. `stopped` says only that the id is not paid from now on.
 
 | The wallet sees | One past | The other | It says | Why that is allowed |
 |---|---|---|---|---|
-| A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `saved` | It is true in both, as the payee has that money. The wallet lacks the id's history. |
+| A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `stopped`, or the 410 with no date | It is true in both, and `saved` contradicts what the caller was told in the second. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
-| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped`, or `saved` for the very order | As for the two above. |
+| An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` | As for the two above. |
+| A payment at an account that it does not list, a later unpaid ending, and then that account's adoption | The account joined, and a thief wrote the ending. | The firm wrote the ending, and the account is a thief's. | `stopped` | [The same](../bugs/a-paid-id-reads-cancelled-after-a-join.md). |
 
-For the first, we weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
+## A thief's copy of the very order
+
+Up to 0.9.0, the very order was `saved` in the first and third cases.
+
+For the first, we then weighed `stopped` in both pasts. That contradicts a wallet with history just as much, and would do so for every late payment of an honest firm.
 We then built it: behind a gap the very order confirms nothing, so an undated resend gets the 410 and an older one `stopped`. It takes one condition in `judge_first`. On seeds 71,000,000 to 71,009,999:
 
-| Seeds in which a resend got | Today | With that rule |
+| Seeds in which a resend got | 0.9.0 | With that rule |
 |---|---|---|
 | `saved` for a thief's copy | 304 | 0 |
 | The 410 or `stopped` for the firm's own payment | 2,433 | 3,068 |
 
-So a refusal is possible, and we did not keep it. Half of those seeds have a bold thief, and it still takes a true `saved` from twice as many. A real firm has pruned history far more often than a thief who pays its payees.
+So a refusal is possible, and 0.9.0 did not keep it. Half of those seeds have a bold thief, and it still takes a true `saved` from twice as many. A real firm has pruned history far more often than a thief who pays its payees.
 In both pasts the payee has the money, and a caller who is not told so may pay again. Release 0.8.0 also documents that `saved`.
 
-Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the first: the report must have the order's own output, and that journal must have had the order. We narrowed the second to gaps in memos.
+For 0.10.0 it was proposed to call this a limit, as no rule tells the two pasts apart. That argument does not stand, because no rule needs to: `stopped` is true in both, and never contradicts a final status. So the very order now confirms nothing where a gap or an unpaid ending may have come first (`may_be_copy` in `rivals.rs`), and the simulator's excuse for a copy is deleted.
+The two objections are met like this:
+
+- **A caller may pay again.** A `stopped` report now names the payment in `other_payments`. Before, it hid it.
+- **Honest firms lose a true `saved`.** An order that is dated after the gap keeps it. An undated one gets the 410 that asks for its date, as every new order at that journal already does. Only an order that was open across the gap's end reads `stopped`. The table overstates those, as the simulator prunes history that is seconds old.
+
+A gap in this head cannot precede a payment in the last one, so the very order still confirms that.
+
+One rule became needless, and is deleted with its mutant `wallet-lets-a-thief-undo-a-stop`. It put an older `stopped` before a thief's early payment, and the id now reads `stopped` without it. Four more mutants now cost a needless `stopped` where they gave a false `saved`, and are noticed as breaking W3.
+
+Each excuse goes by what the simulator really denied that journal, and not by what the wallet claims. We narrowed the second to gaps in memos.
 The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account.
 
-A fourth excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
+Another excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
 
 ## Why there is no total order
 
-A caller who was told `cancelled` can thus read `saved` at another journal. So the first and third cases have tests that are expected to fail.
+A caller who was told `cancelled` or `saved` can thus read `stopped` at another journal.
 
 We weighed letting the oldest ending of the firm's always stand, which would end the third case. But suppose that an id fails at one account, a command pays it from another, and the books are joined.
 Once their first links are pruned, a new journal would call that paid id `failed`, with no thief at all, and its caller would pay again. Today's answer loses nobody money.
@@ -46,11 +61,28 @@ In one the id is `cancelled`, and in the other it is `saved`. The links are the 
 | The `Rekey` that closed A came before the payment. | Unsound, so we built no question for it. B's wallet goes on paying from its own account until its file lists A. A thief's cancellation in A would then replace that true payment, and its caller would pay again. |
 | The payer was once bound to A. | Used where A's adoption of it is kept. A `Rekey` does not name the book that an account leaves, and a record has only the present one. |
 
-With no such evidence the id reads `stopped`, the only status that is true in both, or `saved` for the very order. Disowning the thief's payment decides it for every request.
+With no such evidence the id reads `stopped`, the only status that is true in both. Disowning the thief's payment decides it for every request.
+
+### Why that `stopped` is a limit
+
+A thief with an account's key can run the wallet's own program. So take a wallet that cancels an id in A and one that pays it in B, and let either be the thief. The head then has the same bytes, and a new journal reads nothing else. It cannot say `cancelled` in one past and `saved` in the other, and either word is false in one.
+A model that had not written this argument tried to break it:
+
+| Attempt | Why it fails |
+|---|---|
+| The oldest ending stands, or the surviving book's. | Each is false in one past, and a false `cancelled` has the payee paid twice. |
+| A link carries the order's date, a secret, or a mark of its journal. | The thief's wallet writes them too, and a new journal has nothing to check them against. |
+| The wallet that joins the books notes which ending it has told. | It may have a new journal, and a thief can write that note first. |
+| The account whose key was later replaced had the thief. | Firms replace keys with no theft, and a theft can go unnoticed. Both pasts can have the same `Rekey`s. |
+| The owner's `Rekey` that closes a book says which one is true. | The owner key is not stolen, so this is sound, but the operator must know. That is `disowned`. |
+| The head keeps a root of each book's ended ids, and a link proves that its id is new. | That would stop a second ending within one book, also across a gap, for a proof in each link and a new format. It does nothing here, as each book has the id once. |
+| Refuse to join books that share an id. | The thief could then bar the join for good, and the ids that are only in A could be paid again. |
+
+`two_joined_books_have_the_same_links_whichever_of_them_had_the_thief` builds both pasts, and compares their links.
 
 ## Besieged worlds
 
 Ordinary seeds found a new kind of wrong ending in about every 100,000. Forcing a thief and gaps into every seed found nothing in 20,000. What helped was few ids, a fault at most steps, and a thief who feigns a new book's adoptions.
 Those worlds found two new bugs in their first 20,000 seeds. Neither was about the order of endings.
 
-`behind_a_gap_only_the_very_order_makes_a_payment_saved_whoever_has_signed_it` builds both pasts of the first case.
+`behind_a_gap_an_older_orders_payment_is_in_doubt_whoever_has_signed_it` builds both pasts of the first case.

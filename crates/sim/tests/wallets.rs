@@ -143,6 +143,7 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         71_001_660,
         170_076_420,
         170_284_893,
+        300_013_658,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

@@ -153,7 +153,6 @@ impl<R: Rows> Engine<R> {
     pub(super) fn may_be_copy(&self, payment: &Record, created_at_ms: Option<u64>) -> bool {
         let is_firms_first = |unpaid: &Record| {
             payment.is_older_than(unpaid)
-                && matches!(payment.origin, Origin::Link { .. })
                 && self.source_of(payment).is_some_and(|it| self.is_firms(it))
         };
         let may_be_first = |it: &Record| {
