@@ -153,9 +153,17 @@ impl World {
             else {
                 return false;
             };
-            // What is among a book's first adoptions comes before all its links.
+            // What is among a book's first adoptions comes before all its links. Those end with its
+            // own memos, or with a book that has them.
             let was_begun = |book: Scope| {
-                book.account == planter || adoptions(book).any(|it| it.0 == book && it.1 < adopted)
+                let has_memos = |of: Scope| adoptions(book).any(|it| it.0 == of);
+                let mut earlier = links.iter().filter(|it| it.0 == book && it.1 < adopted);
+                book.account == planter
+                    || earlier.any(|it| match it.2 {
+                        Note::Memos { of, .. } => of == book,
+                        Note::Book { of, .. } => has_memos(of),
+                        _ => false,
+                    })
             };
             unpaid.clone().any(|&(book, at, _)| paid < at && at < adopted && was_begun(book))
         })
