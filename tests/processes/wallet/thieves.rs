@@ -59,7 +59,8 @@ async fn a_payment_behind_a_gap_is_saved_only_for_a_later_date() {
     assert_eq!(firm.pay("rent", 7).await["status"], "cancelled");
     let first_kept = firm.net.send(0, 0, 1).await;
     link_as_thief(&firm, member(0), Note::Paid(IdHash::of("rent"))).await;
-    let since = Some(Time::now());
+    let now = Time::now();
+    let since = Some(now);
     let wage = send_dated(&firm, "wage", since).await;
     assert_eq!(send_dated(&firm, "water", since).await["status"], "saved");
     firm.process.stop().await.unwrap();
@@ -87,7 +88,7 @@ async fn a_payment_behind_a_gap_is_saved_only_for_a_later_date() {
         assert_eq!(look(&new, id, None).await, status);
     }
     assert_eq!(
-        pay(&firm, &liar, "wage", &format!("--created-at {}", since.unwrap())).unwrap()["id"],
+        pay(&firm, &liar, "wage", &format!("--created-at {now}")).unwrap()["id"],
         wage["transfer"]
     );
     assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("--created-at"));
