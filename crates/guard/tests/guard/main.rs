@@ -7,4 +7,5 @@ mod fuel;
 mod funding;
 mod rivals;
 mod scale;
+mod waves;
 mod world;

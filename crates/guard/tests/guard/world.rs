@@ -168,6 +168,18 @@ impl World {
         world
     }
 
+    /// Open heads of two with this window, and no money.
+    pub fn with_window(heads: usize, window_blocks: u64) -> Self {
+        let with_window = |script: TestHead, _: &mut Ledger| {
+            let mut manifest = script.manifest;
+            manifest.terms.window_blocks = window_blocks;
+            TestHead::of(manifest, script.members)
+        };
+        let mut world = Self::of(&vec![2; heads], &fuel_plan(&testkit::terms()), with_window);
+        world.run_until(30, |world| (0..heads).all(|head| world.phase(head).is_some()));
+        world
+    }
+
     /// An open head of two, in which member 0 owns [`STAKE`] of [`EUR`].
     pub fn with_euros() -> Self {
         let fuel = fuel_plan(&testkit::terms());

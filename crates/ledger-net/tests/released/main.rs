@@ -4,6 +4,7 @@
 //! headwater-ledger-net --test released -- --ignored record_COMMIT`
 
 mod record;
+mod windows;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -28,7 +29,15 @@ async fn post(url: &str, path: &str, name: &str) -> Vec<u8> {
 }
 
 async fn with_ledger<T>(folder: &TempDir, using: impl AsyncFnOnce(&str, LedgerAdmin) -> T) -> T {
-    let options = ServerOptions { config: record::config(), ..ServerOptions::new(folder.path()) };
+    with_ledger_under(record::config(), folder, using).await
+}
+
+async fn with_ledger_under<T>(
+    config: Config,
+    folder: &TempDir,
+    using: impl AsyncFnOnce(&str, LedgerAdmin) -> T,
+) -> T {
+    let options = ServerOptions { config, ..ServerOptions::new(folder.path()) };
     let server = LedgerServer::bind(options).await.unwrap();
     let url = server.url();
     let admin = LedgerClient::new(&url, None).unwrap().admin(server.admin_token().clone());

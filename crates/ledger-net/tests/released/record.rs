@@ -13,6 +13,7 @@ use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger_net::*;
 use tempfile::TempDir;
 
+use crate::windows::{self, CASES};
 use crate::{fixture, post};
 
 const FEE: u64 = 10_000;
@@ -35,10 +36,10 @@ impl Drop for Released {
 }
 
 impl Released {
-    async fn start(folder: &TempDir, payer: SecretKey) -> Self {
+    async fn start(folder: &TempDir, payer: SecretKey, config: Config) -> Self {
         let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let token = Token::create(&folder.path().join("admin.token")).unwrap();
-        let Config { block_ms, tx_per_block, queue_tx, .. } = config();
+        let Config { block_ms, tx_per_block, queue_tx, .. } = config;
         let flags = format!(
             "ledger --data . --listen {address} --id {LEDGER_ID} --block-ms {block_ms} \
              --tx-per-block {tx_per_block} --queue-tx {queue_tx}"
@@ -106,7 +107,7 @@ async fn record_f09cd06() {
     let folder = TempDir::new().unwrap();
     let [mut head, mut other] =
         [0, 1].map(|seed| TestHead::new(LEDGER_ID, seed, 2, testkit::terms()));
-    let ledger = Released::start(&folder, head.members[0].head.clone()).await;
+    let ledger = Released::start(&folder, head.members[0].head.clone(), config()).await;
     ledger.run(head.open()).await;
     ledger.run(other.open()).await;
     let deposit = ledger.run(head.deposit(0, 1_000, 100)).await.id();
@@ -152,11 +153,47 @@ async fn record_f09cd06() {
 async fn record_e7cabca() {
     let folder = TempDir::new().unwrap();
     let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
-    let ledger = Released::start(&folder, head.members[0].head.clone()).await;
+    let ledger = Released::start(&folder, head.members[0].head.clone(), config()).await;
     ledger.run(head.open()).await;
     // A lower `Sync` displaces a higher one, though the block has room for both.
     let [lower, higher] = [(); 2].map(|()| head.absorb(&[]));
     ledger.bid(1, Some(higher)).await;
     ledger.run(lower).await;
     fs::copy(folder.path().join("journal"), fixture("journal-e7cabca")).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs the released program, and replaces the fixtures"]
+async fn record_5eaf240() {
+    let (folder, mut heads) = (TempDir::new().unwrap(), windows::heads());
+    let mut ledger = Released::start(&folder, testkit::key("payer", 0), windows::config()).await;
+    let mut certificates = Vec::new();
+    for head in &mut heads {
+        ledger.payer = head.members[0].head.clone();
+        ledger.run(head.open()).await;
+        let deposit = ledger.run(head.deposit(0, 1_000, 10_000)).await.id();
+        ledger.run(head.absorb(&[deposit])).await;
+        head.credit(0, 1_000);
+        let stale = head.certify();
+        head.pay(0, 1, 400);
+        certificates.push((stale, head.certify()));
+    }
+    for blocks_to_go in (0..=CASES.iter().map(|it| it.closed_ago).max().unwrap()).rev() {
+        for ((case, head), (stale, _)) in CASES.iter().zip(&heads).zip(&certificates) {
+            if case.closed_ago == blocks_to_go {
+                ledger.payer = head.members[0].head.clone();
+                ledger.bid(FEE, Some(head.close(0, Some(stale.clone())))).await;
+            }
+        }
+        let blocks = windows::BOUGHT_AGO.contains(&blocks_to_go).into();
+        ledger.admin.flood(Flood { fee: FEE, blocks }).await.unwrap();
+        ledger.admin.mine(1).await.unwrap();
+    }
+    for (case, head) in CASES.iter().zip(&heads) {
+        let status = ledger.client.head(head.id).await.unwrap().unwrap();
+        assert_eq!(status.blocks_left, Some(case.blocks_left), "{case:?}");
+    }
+    let newest = Vec::from_iter(certificates.into_iter().map(|(_, newest)| newest));
+    fs::write(fixture("certificates-5eaf240"), encode(&newest)).unwrap();
+    fs::copy(folder.path().join("journal"), fixture("journal-5eaf240")).unwrap();
 }
