@@ -1,7 +1,7 @@
 //! Whenever a new connection to the ledger would work, a guard sees the tip within three blocks.
 //!
-//! With blocks on a timer, real guards must manage that. With blocks that the test makes, they must
-//! get there in every trial. The tests of `poll` in `crates/ledger-net` demand both, in virtual time.
+//! With blocks on a timer, real guards must manage that in every trial. With blocks that the test
+//! makes, they must get there at all. The tests of `poll` in `crates/ledger-net` use virtual time.
 
 use std::time::Duration;
 
@@ -14,17 +14,24 @@ use tokio::time::{sleep, timeout};
 use crate::balancer::{Balancer, Failure};
 use crate::support::*;
 
-const FAILURES: [Failure; 4] = [Failure::Hangs, Failure::Trickles, Failure::Errs, Failure::Sticks];
-/// A busy machine can only make a guard later, so the best of these counts.
-const TIMED_TRIALS: usize = 8;
+const FAILURES: [Failure; 4] = [Failure::Sticks, Failure::Hangs, Failure::Trickles, Failure::Errs];
+/// Long beside the pauses of a busy machine.
+const BLOCK_MS: u64 = 1000;
+const TIMED_TRIALS: usize = 12;
 const TRIALS: usize = 2;
 const NEVER: Duration = Duration::from_secs(60);
+
+#[track_caller]
+fn assert_in_time(failure: Failure, lags: &[u64]) {
+    println!("{failure:?}: {lags:?}");
+    assert!(lags.iter().all(|&lag| lag < 3), "{failure:?}: it was seen {lags:?} blocks late");
+}
 
 #[tokio::test]
 async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do() -> Result<()> {
     let (mut of, spare) = (spec(2), Plan::new(spec(2))?);
     of.groups.insert(member(1));
-    of.ledger.block_ms = 500;
+    of.ledger.block_ms = BLOCK_MS;
     let net = Net::lay_out(Plan::new(of)?);
     let direct = net.plan().ledger_url();
     let balancer = Balancer::before(&direct).await?;
@@ -62,14 +69,13 @@ async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do
     };
     for failure in FAILURES {
         let mut lags = Vec::new();
-        while lags.last().is_none_or(|&lag| lag >= 3) {
-            ensure!(lags.len() < TIMED_TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+        for _ in 0..TIMED_TRIALS {
             all_see(net.ledger_client().info().await?.height + 1).await?;
             balancer.fail_open_connections(failure);
             // A poll that is under way still brings the next block.
             lags.push(all_see(net.ledger_client().info().await?.height + 2).await?);
         }
-        println!("{failure:?}: {lags:?}");
+        assert_in_time(failure, &lags);
     }
     let admin = net.ledger_admin()?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
@@ -106,7 +112,7 @@ async fn a_single_question_is_not_asked_twice_of_a_gateway_that_has_failed() -> 
 async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin() -> Result<()> {
     const FAILED_GATEWAYS: usize = 4;
     let mut of = spec(2);
-    of.ledger.block_ms = 500;
+    of.ledger.block_ms = BLOCK_MS;
     let net = Net::lay_out(Plan::new(of)?);
     net.start_ledger().await?;
     let balancer = Balancer::before(&net.plan().ledger_url()).await?;
@@ -124,8 +130,7 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
     behind.next().await;
     for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
         let mut lags = Vec::new();
-        while lags.last().is_none_or(|&lag| lag >= 3) {
-            ensure!(lags.len() < TIMED_TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+        for _ in 0..TIMED_TRIALS {
             let wanted = height().await? + 2;
             balancer.fail_open_connections(failure);
             tokio::select! {
@@ -134,6 +139,7 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
             }
             lags.push(height().await?.saturating_sub(wanted));
         }
+        assert_in_time(failure, &lags);
     }
     let admin = net.ledger_admin()?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
