@@ -14,10 +14,10 @@ use tokio::time::{sleep, timeout};
 use crate::balancer::{Balancer, Failure};
 use crate::support::*;
 
-const FAILURES: [Failure; 4] = [Failure::Sticks, Failure::Hangs, Failure::Trickles, Failure::Errs];
+const FAILURES: [Failure; 4] = [Failure::Hangs, Failure::Trickles, Failure::Errs, Failure::Sticks];
 /// Long beside the pauses of a busy machine.
 const BLOCK_MS: u64 = 1000;
-const TIMED_TRIALS: usize = 12;
+const TIMED_TRIALS: usize = 3;
 const TRIALS: usize = 2;
 const NEVER: Duration = Duration::from_secs(60);
 

@@ -35,13 +35,6 @@ pub fn pace_ms(block_ms: u64) -> u64 {
     if block_ms == BY_HAND_BLOCK_MS { 1000 } else { block_ms }
 }
 
-impl Terms {
-    /// Whether the next block of a window with `blocks_left` is in or after its second half.
-    pub fn is_second_half(&self, blocks_left: u64) -> bool {
-        blocks_left <= self.window_blocks / 2
-    }
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
     /// A view is of one life. Once a stay has ended that, it stays closed.

@@ -83,21 +83,30 @@ impl Call {
         timeout: Duration,
     ) -> Result<Offered, LedgerError> {
         let request = self.request(Method::POST, "offer").query(query).body(transfer);
-        let reply = self.send(request.timeout(timeout)).await?;
-        let outcome = decode::<Result<Offered, OfferError>>(&reply);
-        Ok(outcome.map_err(|error| self.garbled(error))??)
+        let read = |reply: &[u8]| {
+            decode::<Result<Offered, OfferError>>(reply).map_err(|error| self.garbled(error))
+        };
+        Ok(self.send(request.timeout(timeout), read).await??)
     }
 
     /// Sends `request`, and checks who answered if a certain ledger is expected.
-    pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+    pub async fn send<T>(
+        &self,
+        request: RequestBuilder,
+        read: impl FnOnce(&[u8]) -> Result<T, LedgerError>,
+    ) -> Result<T, LedgerError> {
         let least = self.gateways.least();
         if least.is_none() {
-            return self.send_unchecked(request).await;
+            return read(&self.send_unchecked(request).await?);
         }
         let reply = self.send_unchecked(request.query(&[(crate::stamp::PARAMETER, 1)])).await?;
         let mut rest = &reply[..];
-        self.check(Stamp::deserialize(&mut rest).map_err(|error| self.garbled(error))?, least)?;
-        Ok(reply.slice_ref(rest))
+        let stamp = Stamp::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
+        // Any reply that begins with the ledger's id looks stamped, as a replayed view does. A height
+        // that is believed in error would put every true answer behind, so all of it must make sense.
+        let answer = read(rest)?;
+        self.check(stamp, least)?;
+        Ok(answer)
     }
 
     /// For replies that have no stamp.
@@ -139,5 +148,33 @@ impl Call {
 
     fn garbled(&self, cause: impl ToString) -> LedgerError {
         LedgerError::Garbled { url: self.endpoint.to_string(), cause: cause.to_string() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Body, EntryId};
+    use headwater_ledger::testkit::{self, LEDGER_ID};
+
+    use super::*;
+    use crate::LedgerClient;
+
+    /// A view begins with the ledger's id and its block time, which read as a stamp far ahead.
+    #[tokio::test]
+    async fn a_view_that_is_replayed_to_another_request_puts_no_later_answer_behind() {
+        let query = crate::scouts::tip_query();
+        let view = encode(&testkit::ledger(Default::default()).view(&query));
+        let stuck = axum::Router::new().fallback(async move || view.clone());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, stuck).into_future());
+        let client = LedgerClient::new(&url, None).unwrap();
+        let client = client.expecting(Stamp { ledger: LEDGER_ID, final_height: 0 });
+
+        let payment = Body::new(vec![EntryId::default()], Vec::new());
+        client.offer(&payment.sign([&testkit::key("payer", 0)])).await.unwrap_err();
+        client.view(&query, None).await.expect("after an offer");
+        client.info().await.unwrap_err();
+        client.view(&query, None).await.expect("after a question");
     }
 }

@@ -397,7 +397,7 @@ impl LedgerClient {
         let ask = |call| {
             let request = Call::request(&call, method.clone(), path).timeout(REPLY_TIMEOUT);
             let request = fill_in(request);
-            async move { call.parse(&call.send(request).await?) }
+            async move { call.send(request, |reply| call.parse(reply)).await }
         };
         self.gateways.any(wait, ask).await
     }

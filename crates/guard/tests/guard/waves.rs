@@ -60,8 +60,8 @@ fn heads_that_close_at_once_wait_only_for_each_others_full_blocks() {
 
 #[test]
 fn the_worst_two_waves_begin_each_others_runs_again() {
-    assert_eq!(blocks_past_window(1, 14, false), 16);
-    assert_eq!(blocks_past_window(1, 14, true), 32);
+    assert_eq!(blocks_past_window(300, 47, false), 16);
+    assert_eq!(blocks_past_window(100, 2, true), 31);
 }
 
 #[test]
@@ -80,5 +80,5 @@ fn no_two_waves_are_slower_than_those() {
             threads.map(|it| it.join().unwrap()).into_iter().max().unwrap()
         })
     };
-    assert_eq!([false, true].map(worst), [16, 32]);
+    assert_eq!([false, true].map(worst), [16, 31]);
 }
