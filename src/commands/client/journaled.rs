@@ -74,7 +74,12 @@ impl PayerArgs {
         {
             return Ok(true);
         }
-        Ok(matches!(within(patience, client.lookup(id)).await?, Answer::Saved { .. }))
+        let answer = within(patience, client.lookup(id)).await?;
+        let is_saved = matches!(answer, Answer::Saved { .. });
+        if is_saved {
+            within(patience, verifier.check_answer(client, &transfer.body, answer)).await?;
+        }
+        Ok(is_saved)
     }
 }
 

@@ -29,6 +29,8 @@ pub enum Lie {
     IsAmending,
     /// Over HTTP, and passes nothing on.
     Answers(Answer),
+    /// The same for look-ups.
+    FindsAny(Answer),
     /// Its feeds and books lack these snapshots.
     Hides(Range<u64>),
     /// Its feeds start with this.
@@ -195,7 +197,10 @@ impl Liar {
         (method, uri, headers): (Method, Uri, HeaderMap),
         body: Bytes,
     ) -> (StatusCode, Vec<u8>) {
-        if let (Lie::Answers(answer), "/v1/transfers") = (liar.lie(), uri.path()) {
+        let is_look_up = uri.path().rsplit_once('/').is_some_and(|it| it.0 == "/v1/transfers");
+        if let (Lie::Answers(answer), "/v1/transfers", _) | (Lie::FindsAny(answer), _, true) =
+            (liar.lie(), uri.path(), is_look_up)
+        {
             return (
                 StatusCode::OK,
                 serde_json::to_vec(&TransferAnswer::new(None, answer)).unwrap(),

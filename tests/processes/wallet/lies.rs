@@ -127,6 +127,10 @@ async fn a_payment_with_no_memo_is_signed_again_only_once_history_shows_it_dead(
         liar.tell(lie);
         assert_refused(pay(&firm, &liar, id, ""), CAUGHT);
     }
+    liar.tell(Lie::FindsAny(Answer::Saved { snapshot }));
+    let rows = format!("id,to,amount,reference\ndead,{payee},7,dead\n");
+    std::fs::write(firm.folder.path().join("rows.csv"), rows).unwrap();
+    assert_refused(command(&firm, &liar, "pay --csv rows.csv --check"), CAUGHT);
     liar.tell(Lie::None);
     for id in ["saved", "dead"] {
         let paid = pay(&firm, &liar, id, "").unwrap();
