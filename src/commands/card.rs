@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_new};
+use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_once};
 use headwater_format::{MemberCard, MemberKeys, PublicKey, SecretKey, Signature, VERSION};
 use headwater_node::{GROUP_SIZE, check_name, check_peer_address};
 use serde::{Deserialize, Serialize};
@@ -105,8 +105,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Step::New { file, head_key, fuel_key, funds, name, address } => {
             name.as_deref().map(check_name).transpose().context("--name")?;
             let card = draft(&read_key(&head_key)?, &read_key(&fuel_key)?, funds, address)?;
-            let card = CardFile { name, ..card };
-            write_new(&file, pretty_json(&card), Readers::Anyone)?;
+            // An earlier run's card may have been signed since.
+            let funds_proof = CardFile::read(&file).ok().and_then(|it| it.funds_proof);
+            let card = CardFile { name, funds_proof, ..card };
+            write_once(&file, pretty_json(&card), Readers::Anyone)?;
             (file, card, "Take it to the funds key, and run `headwater card sign` there.")
         }
         Step::Sign { file, funds_key } => {

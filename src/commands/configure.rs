@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, read_key, read_manifest, write_new};
+use headwater_files::{Readers, read_key, read_manifest, write_once};
 use headwater_format::Address;
 use headwater_guard::{dearer, fuel_plan};
 use headwater_http::{ServiceUrl, Token};
@@ -91,7 +91,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             .replace("$GROUP", &node.group_table)
             // Last, as a name may look like any of the others.
             .replace("$NAMES", &names.values().cloned().collect::<String>());
-        write_new(
+        write_once(
             &file,
             text,
             if args.ledger.has_secret() { Readers::OwnerOnly } else { Readers::Anyone },

@@ -27,6 +27,7 @@ enum Action {
     /// Make a journal. The wallet fills it in from its book in the head.
     ///
     /// Unless a service has begun their book in this head, it needs --first or --after.
+    /// Run again, it leaves the journal as it is.
     Init {
         /// The accounts have paid no id in an earlier head, and replace no others that have.
         #[arg(long, conflicts_with = "after")]
@@ -75,12 +76,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             };
             start_logging(out);
             let outlook = super::block_on(setup.init(past, &credited, &unused))?;
+            let done =
+                if outlook.was_there { "kept the journal that is" } else { "made a journal" };
             out.result(
                 &json!({
                     "journal": journal, "accounts": accounts, "head_addresses": named,
-                    "old_journal_is_stale": outlook.is_stale,
+                    "old_journal_is_stale": outlook.is_stale, "made": !outlook.was_there,
                 }),
-                format_args!("made a journal in {journal}{}{outlook}", lines(&named)),
+                format_args!("{done} in {journal}{}{outlook}", lines(&named)),
             );
             Ok(())
         }

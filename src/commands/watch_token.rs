@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use headwater_files::{Readers, read_secret, replace, write_new};
+use headwater_files::{
+    Readers, mend_mode_if, mend_own_secret, note_own_secret, read_secret, read_text, replace,
+    write_new,
+};
 use headwater_format::HeadId;
 use headwater_http::Token;
 
@@ -24,6 +27,8 @@ impl DefaultToken {
 
     /// Makes the file if it is missing.
     pub fn open(&self) -> Result<Token> {
+        // Nobody else writes a file of that name. If this fails, the copy is not used.
+        let _ = mend_mode_if(&self.copy, || true);
         if !self.file.try_exists()? {
             // A copy that cannot be written may have missed a replacement.
             if let Ok(kept) = Token::read(&self.copy)
@@ -32,6 +37,7 @@ impl DefaultToken {
                 if let Err(error) = write_new(&self.file, line(&kept), Readers::OwnerOnly) {
                     tracing::error!("using the token in {}: {error:#}", self.copy.display());
                 }
+                note_own_secret(&self.file);
                 return Ok(kept);
             }
             Token::create(&self.file)?;
@@ -41,7 +47,12 @@ impl DefaultToken {
     }
 
     fn read(&self) -> Result<Token> {
+        mend_own_secret(&self.file)?;
+        // The copy stands in for a note that is lost, or that release 0.9.0 did not write.
+        let is_copied = |text| read_secret(&self.copy).is_ok_and(|it| it == text);
+        mend_mode_if(&self.file, || read_text(&self.file).is_ok_and(is_copied))?;
         let token = Token::read(&self.file)?;
+        note_own_secret(&self.file);
         if read_secret(&self.copy).ok() != Some(line(&token))
             && let Err(error) = self.keep(&token)
         {
@@ -66,8 +77,9 @@ fn line(token: &Token) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::{self, File};
+    use std::fs::{self, File, Permissions};
     use std::os::fd::AsRawFd;
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
@@ -81,6 +93,26 @@ mod tests {
         let (first, second) = (token("first", 1), token("second", 2));
         assert_ne!(first, second);
         assert_eq!([token("first, anew", 1), token("second, anew", 2)], [first, second]);
+    }
+
+    #[test]
+    fn a_mount_that_lets_the_group_write_bars_only_a_token_that_was_not_in_use() {
+        let folder = tempfile::tempdir().unwrap();
+        let token = DefaultToken::new(folder.path(), &folder.path().join("key"), HeadId([1; 32]));
+        let mount = || {
+            for file in folder.path().read_dir().unwrap() {
+                fs::set_permissions(file.unwrap().path(), Permissions::from_mode(0o660)).unwrap();
+            }
+            token.open().map(|it| it.id()).ok()
+        };
+        let first = Some(token.open().unwrap().id());
+        assert_eq!(mount(), first);
+        for lost in [&token.copy, &token.file.with_extension("hash"), &token.file] {
+            fs::remove_file(lost).unwrap();
+            assert_eq!(mount(), first);
+        }
+        fs::write(&token.file, line(&Token::generate())).unwrap();
+        assert_eq!(mount(), None);
     }
 
     #[test]

@@ -42,6 +42,12 @@ fn join(root: &Path, plan: &Plan, ledger: &str) -> [(PathBuf, Value); 2] {
     let firms =
         [0, 1].map(|firm| start_card(root, firm, &listed(firm, |it| Some(it.peer_address()))));
     firms.iter().for_each(|folder| sign_card(folder));
+    // A set-up that is run again keeps the signature, and changes no card.
+    let funds = run(&firms[0], "keygen offline/funds.key --show")["public_key"].take();
+    let address = listed(0, |it| Some(it.peer_address()));
+    let card = format!("card new card.json --funds {} --address {address}", text(&funds));
+    assert_eq!(run(&firms[0], &format!("{card} --name Müller&Söhne-0"))["signed"], true);
+    assert_fails(&firms[0], &card, "exists already");
     let made = run(&firms[0], &format!("manifest new {CARDS} --ledger {ledger}"));
     fs::copy(firms[0].join("manifest.json"), firms[1].join("manifest.json")).unwrap();
     assert_eq!(run(&firms[1], "manifest show")["fingerprint"], made["fingerprint"]);
@@ -52,7 +58,9 @@ fn join(root: &Path, plan: &Plan, ledger: &str) -> [(PathBuf, Value); 2] {
             assert_fails(&firms[firm], &configure, "--group: give 3 addresses");
             configure += &format!(" --group {}", listed(firm, MemberPlan::group_address));
         }
-        (firms[firm].clone(), run(&firms[firm], &configure))
+        let configured = run(&firms[firm], &configure);
+        assert_eq!(run(&firms[firm], &configure), configured);
+        (firms[firm].clone(), configured)
     })
 }
 

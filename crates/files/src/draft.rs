@@ -111,6 +111,17 @@ pub fn write_new(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> R
     write(path, contents, readers, Replaces::Nothing)
 }
 
+/// The same, but a file that has these very contents will do, so that its command can be run again.
+pub fn write_once(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    let contents = contents.as_ref();
+    let has_size =
+        path.metadata().is_ok_and(|it| it.is_file() && it.len() == contents.len() as u64);
+    match has_size && std::fs::read(path).is_ok_and(|it| it == contents) {
+        true => create_folder(folder_of(path), Readers::Anyone),
+        false => write_new(path, contents, readers),
+    }
+}
+
 /// See [`Replaces::Anything`].
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
     write(path, contents, readers, Replaces::Anything)

@@ -180,6 +180,11 @@ fn load(options: &ServerOptions) -> anyhow::Result<(Service, Token)> {
     let path = options.journal();
     let service =
         Service::open(options).with_context(|| format!("cannot use {}", path.display()))?;
-    let token = if token_file.try_exists()? { Token::read } else { Token::create }(token_file)?;
+    headwater_files::mend_own_secret(token_file)?;
+    let is_new = !token_file.try_exists()?;
+    let token = if is_new { Token::create } else { Token::read }(token_file)?;
+    if is_new || token_file.parent() == Some(folder) {
+        headwater_files::note_own_secret(token_file);
+    }
     Ok((service, token))
 }

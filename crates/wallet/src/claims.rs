@@ -15,6 +15,7 @@ use headwater_book::{IdHash, Refusal, Scope, old};
 use headwater_files::Found;
 use headwater_format::{Address, hash_of};
 
+use crate::journal::LOST_AND_FOUND;
 use crate::journal::{CACHE_FOLDER, OLD_TABLE, Store};
 pub use formers::keep_formers;
 use list::List;
@@ -120,7 +121,8 @@ impl Claims {
         let mut folders = Vec::new();
         for entry in fs::read_dir(&self.journal)? {
             let entry = entry?;
-            if !entry.file_type()?.is_file() && crate::journal::is_folder(&entry.path())? {
+            let may_be_own = entry.file_name() != LOST_AND_FOUND && !entry.file_type()?.is_file();
+            if may_be_own && crate::journal::is_folder(&entry.path())? {
                 folders.push(entry.path());
             }
         }

@@ -5,6 +5,7 @@ mod credited;
 mod departures;
 mod early_spends;
 mod heritage;
+mod repeats;
 mod revived_keys;
 mod successors;
 
@@ -46,8 +47,11 @@ pub enum Past {
 }
 
 /// What the operator must know of a new journal. It prints as a line for each point.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Outlook {
+    /// An earlier run made it.
+    #[serde(skip)]
+    pub was_there: bool,
     pub needs_dates: bool,
     /// It lacks the end of the earlier head's book.
     pub is_stale: bool,
@@ -176,6 +180,10 @@ impl Setup {
         unused: &[HeadId],
     ) -> Result<Outlook> {
         self.discard_unbound_journal()?;
+        let folders = past.folders()?;
+        if Journal::is_in(&self.journal)? {
+            return self.repeat_init(&folders, credited);
+        }
         Journal::check_is_free(&self.journal)?;
         let may_be_first = !matches!(past, Past::Unsaid);
         let has_old_ids = matches!(past, Past::In(_) | Past::OnAnotherLedger(_));
@@ -214,6 +222,7 @@ impl Setup {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
         if has_old_ids {
+            repeats::note(&self.journal, folders, credited, outlook)?;
             self.bind_or_discard().await?;
         }
         Ok(outlook)
@@ -341,8 +350,13 @@ impl Setup {
     }
 
     pub(crate) fn make_journal(&self, legacy: Legacy, is_first: bool) -> Result<Outlook> {
-        let outlook = Outlook { needs_dates: legacy.settled_ms > 0, is_stale: legacy.is_stale() };
+        let outlook = Outlook {
+            was_there: false,
+            needs_dates: legacy.settled_ms > 0,
+            is_stale: legacy.is_stale(),
+        };
         Journal::create(&self.journal, self.head, |folder, cache| {
+            repeats::forget(folder)?;
             adoption::mark_as_unbound(folder, legacy.awaits_binding)?;
             self.note_past(folder, &legacy)?;
             readers::begin(folder, is_first)?;

@@ -145,7 +145,7 @@ impl Setup {
                 && !(new.folders == old.folders && self.has_dropped_a_former()?)
             {
                 self.note_later_run(&legacy.due, credited)?;
-                return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
+                return Ok(Outlook { was_there: true, needs_dates: true, is_stale: old.is_stale });
             }
             ensure!(
                 !keys::has_run(&self.journal)?,

@@ -18,7 +18,6 @@ pub const OPENAPI: &str = include_str!("../../../docs/wallet-openapi.yaml");
 async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     let firm = Firm::start(FUNDS).await;
     assert_fails(&firm.home, "wallet serve", "another wallet is running");
-    assert_fails(&firm.home, "wallet init", "not empty");
     assert_eq!(run(&firm.home, "wallet serve --check")["accounts"]["desk"], json!(firm.account));
     let (url, null) = (firm.url.lock().unwrap().clone(), Value::Null);
     let checker = Checker::of(OPENAPI, url, firm.token.clone());

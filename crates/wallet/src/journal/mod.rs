@@ -29,6 +29,8 @@ pub use store::Store;
 const ORDERS_FILE: &str = "orders";
 const DRAFT_FOLDER: &str = "new-cache";
 pub(crate) const CACHE_FOLDER: &str = "cache";
+/// A new volume has this folder at its top, and only root may look into it.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 const TABLE: &str = "book";
 
 pub struct Journal {
@@ -64,7 +66,10 @@ pub(crate) struct Contents {
 
 impl Journal {
     pub(crate) fn check_is_free(folder: &Path) -> Result<()> {
-        let is_empty = !exists(folder)? || fs::read_dir(folder)?.next().is_none();
+        let is_volumes = |entry: io::Result<fs::DirEntry>| {
+            entry.is_ok_and(|it| it.file_name() == LOST_AND_FOUND)
+        };
+        let is_empty = !exists(folder)? || fs::read_dir(folder)?.all(is_volumes);
         let is_unfinished = exists(&folder.join(DRAFT_FOLDER))? && !Self::is_in(folder)?;
         ensure!(
             is_empty || is_unfinished,
@@ -121,6 +126,11 @@ impl Journal {
     /// It opens nothing, so a wallet may be running.
     pub(crate) fn is_in(folder: &Path) -> Result<bool> {
         Ok(!existing(folder, [ORDERS_FILE, CACHE_FOLDER])?.is_empty() || released::is_in(folder)?)
+    }
+
+    /// It opens nothing either.
+    pub(crate) fn head_of(folder: &Path) -> Result<Option<HeadId>> {
+        Ok(Log::read::<Task>(&folder.join(ORDERS_FILE))?.head)
     }
 
     pub(crate) fn check_exists(folder: &Path) -> Result<()> {
