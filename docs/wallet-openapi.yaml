@@ -758,7 +758,7 @@ components:
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
         book_snapshot: { $ref: "#/components/schemas/Count", description: How far the wallet has read its book. }
-        webhook_errors: { type: object, additionalProperties: { type: string }, description: "By account: why its posts do not go on." }
+        webhook_errors: { type: object, additionalProperties: { type: string }, description: "By account: why its posts do not go on, or leave payments out." }
         webhook_places: { type: object, additionalProperties: { type: string }, description: "For the partner: how far each kind of item has been posted." }
         ledger_height: { type: [integer, "null"], description: "The main ledger's final height, for `valid_until`. Null while neither the ledger nor the firm's own member gives it." }
         member: { type: [string, "null"], description: The URL of the member in use. }
@@ -768,6 +768,8 @@ components:
         cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }
         failed: { $ref: "#/components/schemas/Count" }
         waiting: { $ref: "#/components/schemas/Count", description: "Those of the pending ids that wait for their `created_at`, or for room in the head. A standby does not take over for them." }
+        oldest_pending_ms: { type: [integer, "null"], description: How long ago the oldest pending id reached this wallet. }
+        waits: { $ref: "#/components/schemas/Waits" }
         conflicts: { $ref: "#/components/schemas/Count", description: Times that another holder of the wallet's keys took its entries or wrote into its book or paid an id that had ended. }
         merges: { $ref: "#/components/schemas/Count" }
         history_gone_until:
@@ -777,6 +779,20 @@ components:
         unread_adoptions: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Links that adopt ids which this wallet cannot read. A thief's can be listed as `disowned`." }
         journal_damage: { type: array, items: { type: string }, description: What was wrong with the journal that the wallet started on. }
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
+    Waits:
+      type: object
+      description: From an order's arrival to its ending, for all but withdrawals that have ended since the process started.
+      required: [count, sum_ms, buckets]
+      properties:
+        count: { $ref: "#/components/schemas/Count", description: With those that waited longer than the last bucket. }
+        sum_ms: { $ref: "#/components/schemas/Count" }
+        buckets: { type: array, items: { $ref: "#/components/schemas/WaitBucket" } }
+    WaitBucket:
+      type: object
+      required: [up_to_ms, count]
+      properties:
+        up_to_ms: { $ref: "#/components/schemas/Count" }
+        count: { $ref: "#/components/schemas/Count", description: Of the orders that waited longer than the bucket before. }
     Account:
       type: object
       required: [address, head_address, available, free_entries, queued, journal, webhook_cursor]
@@ -790,6 +806,9 @@ components:
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
+        feed_lag_ms: { type: [integer, "null"], description: "The age of the last payment that its slowest reader was given, or 0 if that has caught up. Null with no reader in the last 150 s." }
+        webhook_lag_ms: { type: [integer, "null"], description: "The age of the oldest payment that may be unposted. Null with no webhook, and at a standby." }
+        webhook_batch_size: { type: [integer, "null"], description: The most payments that the last post could have. }
         webhook_cursor: { type: [string, "null"], description: How far its incoming payments have been posted. }
         sub_accounts_cursor: { type: [string, "null"], description: The same for its sub-accounts. }
         former_cursors: { type: object, additionalProperties: { type: string }, description: The same for each former address. }

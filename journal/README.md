@@ -548,6 +548,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 ### The wallet and its ids
 
 - [Orders that nobody meant, and errors that named the wrong cause](bugs/orders-that-nobody-meant.md)
+- [A webhook stopped, or crawled, in silence](bugs/a-webhook-stopped-in-silence.md)
+- [Volumes that Kubernetes mounts](bugs/volumes-that-kubernetes-mounts.md)
 - [Ids that leave their scope](bugs/an-ids-scope.md)
 - [Answers that only one journal knew of](bugs/what-only-a-journal-knew.md)
 - [One call had an order paid, and returned `failed`](bugs/a-wallet-call-crossed-heads.md)

@@ -21,10 +21,19 @@ const AccountStatus = z.object({
   free_entries: Count,
   queued: Count,
   journal: Text,
+  feed_lag_ms: Count.nullish(),
+  webhook_lag_ms: Count.nullish(),
+  webhook_batch_size: Count.nullish(),
   webhook_cursor: Text.nullable(),
   sub_accounts_cursor: Text.nullish(),
   former_cursors: Texts,
   unlisted_formers: z.array(Text).default([]),
+});
+
+const Waits = z.object({
+  count: Count,
+  sum_ms: Count,
+  buckets: z.array(z.object({ up_to_ms: Count, count: Count })),
 });
 
 export const WalletStatus = z.object({
@@ -45,6 +54,8 @@ export const WalletStatus = z.object({
   cancelled: Count,
   failed: Count,
   waiting: Count.optional(),
+  oldest_pending_ms: Count.nullish(),
+  waits: Waits.optional(),
   conflicts: Count,
   merges: Count,
   history_gone_until: z.coerce.date().nullable(),

@@ -272,6 +272,9 @@ pub struct Effects {
     pub questions: Vec<Question>,
     /// Ids that are no longer pending.
     pub decided: Vec<(IdHash, Reply)>,
+    /// When the orders that have just ended reached the wallet. Withdrawals are left out, as they
+    /// wait for the main ledger's blocks by design.
+    pub ended_arrivals_ms: Vec<u64>,
     /// The outcomes of [`crate::Engine::request_whole`].
     pub batches: Vec<(u64, Result<Vec<Reply>, Refusal>)>,
     pub notices: Vec<Notice>,

@@ -18,6 +18,7 @@ mod doubled;
 mod earlier_heads;
 mod ended;
 mod failures;
+mod feed_lags;
 mod former_offers;
 mod incoming;
 mod init;
@@ -49,6 +50,7 @@ mod succession;
 mod time;
 mod turns;
 mod verifier;
+mod waits;
 mod webhook;
 
 pub use adopter::adopter_in;

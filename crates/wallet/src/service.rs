@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use headwater_book::{Config, Effects, Role, Signer, Task};
 use headwater_http::{Server, on_hangup};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::error;
 
@@ -21,8 +22,9 @@ use crate::routes::{room, router};
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::turns::Turns;
+use crate::waits::Waits;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{Journal, Setup, Verifier, callers, keys, last_keys, learnt, partner};
+use crate::{Journal, Setup, Time, Verifier, callers, keys, last_keys, learnt, partner};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -40,6 +42,7 @@ pub struct Service {
     readers: Readers,
     backlog: Backlog,
     has_old_ids: bool,
+    waits: Arc<Mutex<Waits>>,
 }
 
 impl Service {
@@ -101,7 +104,10 @@ impl Service {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
         }
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
+        let waits = Arc::<Mutex<Waits>>::default();
+        let counted = waits.clone();
         let keeper = Box::new(move |kept: Option<&[Task]>, effects: &Effects| {
+            counted.lock().add_ended(&effects.ended_arrivals_ms, Time::now());
             kept.into_iter().try_for_each(|it| journal.keep_only(it))?;
             journal.append(&effects.tasks).map(|()| journal.is_full())
         });
@@ -126,6 +132,7 @@ impl Service {
             readers,
             backlog: earlier.backlog,
             has_old_ids,
+            waits,
             folder,
             accounts,
             named_payees,
@@ -169,6 +176,8 @@ impl Service {
                 term: 0.into(),
                 balances: Default::default(),
                 failures: Default::default(),
+                feed_lags: Default::default(),
+                waits: self.waits,
             });
             let router = router(server.access(), service.clone());
             let verifier = &service.core.members.verifier;

@@ -29,6 +29,8 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
+    pub feed_lags: crate::feed_lags::FeedLags,
+    pub waits: Arc<parking_lot::Mutex<crate::waits::Waits>>,
     pub failures: Arc<parking_lot::Mutex<Failures>>,
     pub readers: crate::readers::Readers,
     pub backlog: crate::readers::Backlog,

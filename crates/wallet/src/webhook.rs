@@ -4,6 +4,7 @@
 mod batch_size;
 mod delivered;
 mod post;
+mod postings;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,6 +34,7 @@ use crate::{Node, Time};
 use batch_size::BatchSize;
 pub use delivered::Delivered;
 use post::Post;
+use postings::Posting;
 
 const LEAST_SECRET_BYTES: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -78,26 +80,36 @@ async fn note_receivers(service: &ServiceState) -> Option<()> {
     }
 }
 
-/// As [`Retry::check`], and the status shows an error for as long as it lasts.
+/// As [`Retry::check`], and the status shows an error until the next page or post gets through.
 async fn check<T>(
     (service, name): (&ServiceState, &str),
     retry: &mut Retry,
     result: Result<T>,
 ) -> Option<T> {
-    match &result {
-        Ok(_) => service.delivered.troubles.lock().remove(name),
-        Err(why) => service.delivered.troubles.lock().insert(name.into(), format!("{why:#}")),
-    };
+    if let Err(why) = &result {
+        service.delivered.postings.note_trouble(name, format!("{why:#}"));
+    }
     retry.check(result).await
+}
+
+/// Only the wallet that pays posts. The status says why this one does not.
+async fn is_paying((service, name): (&ServiceState, &str)) -> Option<bool> {
+    let postings = &service.delivered.postings;
+    let standing = service.core.inspect(|it| it.standing()).await?;
+    match standing {
+        Standing::Current => {}
+        Standing::StandingBy => postings.leave_to_partner(name),
+        Standing::CatchingUp | Standing::Barred(_) => postings.change(name, Posting::lose_sight),
+    }
+    Some(standing == Standing::Current)
 }
 
 async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
     let (of, mut size) = ((service, name), BatchSize::new());
     let (mut reading, mut complaint) = (Retry::new("the feed", INTERVAL), String::new());
-    let (delivered, is_paying) =
-        (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
+    let (delivered, postings) = (&service.delivered, &service.delivered.postings);
     'pages: loop {
-        if !is_paying().await? {
+        if !is_paying(of).await? {
             sleep(INTERVAL).await;
             continue;
         }
@@ -149,7 +161,9 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         if std::mem::replace(&mut complaint, why) != complaint && !complaint.is_empty() {
             warn!(account = name, "{complaint}");
         }
-        if !is_paying().await? {
+        let trouble = Some(complaint.clone()).filter(|it| !it.is_empty());
+        postings.change(name, |it| it.trouble.clone_from(&trouble));
+        if !is_paying(of).await? {
             continue;
         }
         let account = &service.accounts[name];
@@ -174,19 +188,28 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         let mut payments = page.payments;
         payments.retain(|item| !delivered.has(item));
         let mut rest = &payments[..];
-        while !rest.is_empty() {
+        while let Some(first) = rest.first() {
+            postings
+                .change(name, |it| (it.through_ms, it.trouble) = (first.time.0, trouble.clone()));
             let Some(count) = post_first(of, lens, rest, &mut size).await else { continue 'pages };
             let posted = rest.split_off(..count)?;
             delivered.advance(&feed.sources, parts, lens, posted.last()?.at.after());
         }
         delivered.advance(&feed.sources, parts, lens, page.next);
+        postings.change(name, |it| {
+            it.trouble = trouble;
+            match page.caught_up {
+                true => it.through_ms = Time::now().0 + FEED_WAIT.as_millis() as u64,
+                false => it.lose_sight(),
+            }
+        });
     }
 }
 
 /// Until the receiver has taken one post. Returns how many of the payments it had, or None once
 /// the webhook asks for other items than the `lens` that they were read through.
 async fn post_first(
-    of @ (service, _): (&ServiceState, &str),
+    of @ (service, name): (&ServiceState, &str),
     lens: Lens,
     payments: &[Incoming],
     size: &mut BatchSize,
@@ -194,7 +217,9 @@ async fn post_first(
     let mut retry = Retry::new("the webhook", LONGEST_PAUSE);
     loop {
         let webhook = service.webhook().filter(|it| it.lens == lens)?;
-        let payments = &payments[..payments.len().min(size.most())];
+        let most = if webhook.has_batches { size.most() } else { 1 };
+        service.delivered.postings.change(name, |it| it.batch_size = Some(most));
+        let payments = &payments[..payments.len().min(most)];
         let post = if webhook.has_batches { Post::batch(payments) } else { Post::of(&payments[0]) };
         let (count, start) = (post.count, Instant::now());
         let posted = webhook.post(post, &service.delivered).await;

@@ -43,6 +43,7 @@ mod next_heads;
 mod outages;
 mod paging;
 mod partners;
+mod progress;
 mod rates;
 mod records;
 mod removed_tokens;
@@ -56,6 +57,7 @@ mod thieves;
 mod undated_orders;
 mod unfinished_moves;
 mod unread_income;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

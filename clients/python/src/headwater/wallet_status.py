@@ -19,10 +19,24 @@ class AccountStatus(Model):
     free_entries: int
     queued: int
     journal: str
+    feed_lag_ms: int | None = None
+    webhook_lag_ms: int | None = None
+    webhook_batch_size: int | None = None
     webhook_cursor: str | None
     sub_accounts_cursor: str | None = None
     former_cursors: dict[str, str] = Field(default_factory=dict)
     unlisted_formers: tuple[VouchedAddress, ...] = ()
+
+
+class WaitBucket(Model):
+    up_to_ms: int
+    count: int
+
+
+class Waits(Model):
+    count: int
+    sum_ms: int
+    buckets: tuple[WaitBucket, ...]
 
 
 class WalletStatus(Model):
@@ -43,6 +57,8 @@ class WalletStatus(Model):
     cancelled: int
     failed: int
     waiting: int | None = None
+    oldest_pending_ms: int | None = None
+    waits: Waits | None = None
     conflicts: int
     merges: int
     history_gone_until: AwareDatetime | None

@@ -98,6 +98,11 @@ impl<R: Rows> Engine<R> {
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
     }
 
+    /// When the oldest pending id reached the wallet.
+    pub fn oldest_arrival_ms(&self) -> Option<u64> {
+        self.open.values().filter_map(|open| open.task.arrived_ms).min()
+    }
+
     /// Until all is read, an ending may give way to an earlier one. One that was told with no doubt stays.
     fn can_tell(&self, record: &Record) -> bool {
         let is_old_payment = record.is_paid()
@@ -361,6 +366,8 @@ impl<R: Rows> Engine<R> {
                 Ending::Unpaid(Unpaid::Cancelled | Unpaid::Stopped) => self.counts.cancelled += 1,
                 Ending::Unpaid(_) => self.counts.failed += 1,
             }
+            let is_timed = task.order.as_ref().is_some_and(|it| !it.output.to_main_ledger);
+            self.effects.ended_arrivals_ms.extend(task.arrived_ms.filter(|_| is_timed));
         }
         self.effects.decided.push((key, reply));
         Ok(())

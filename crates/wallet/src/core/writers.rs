@@ -113,6 +113,7 @@ impl ForOrders {
         self.effects.tasks.extend(effects.tasks);
         self.effects.transfers.extend(effects.transfers);
         self.effects.questions.extend(effects.questions);
+        self.effects.ended_arrivals_ms.extend(effects.ended_arrivals_ms);
         self.effects.notices.extend(effects.notices);
         self.words.extend(words);
     }

@@ -70,7 +70,7 @@ pub struct Incoming {
     reference_hex: Vec<u8>,
     transfer: TransferId,
     snapshot: u64,
-    time: Time,
+    pub time: Time,
     /// It depends on the reader, so the feed fills it in.
     pub cursor: String,
     #[serde(skip)]

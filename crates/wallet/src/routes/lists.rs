@@ -175,7 +175,11 @@ async fn list_incoming(
     feed.meet(&mut places);
     let gap = (wants_all && is_behind).then(|| feed.cursor(&places));
     let wait = if gap.is_some() { Duration::ZERO } else { wait };
-    let page = match feed.read(&mut places, limit, wait).await {
+    let page = feed.read(&mut places, limit, wait).await;
+    if is_firms {
+        service.feed_lags.note((account, token), (part, lens), page.as_ref().ok());
+    }
+    let page = match page {
         Ok(page) => page,
         Err(error) => return Err(offer_what_is_kept(error, places, &feed)),
     };

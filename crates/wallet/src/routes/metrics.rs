@@ -1,6 +1,6 @@
 //! `/metrics`: the status as gauges and counters.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use axum::http::header::CONTENT_TYPE;
 use axum::{extract::State, response::IntoResponse, routing::get};
@@ -10,9 +10,23 @@ use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::metrics::{family::Family, gauge::Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 
+use super::status::Account;
 use super::{Routes, Shared};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Label = (&'static str, String);
+type Gauges = Family<Vec<Label>, Gauge<f64, AtomicU64>>;
+type OfAccount<'a> = &'a dyn Fn(&String, &Account) -> Option<f64>;
+
+/// The encoder escapes nothing.
+fn label(account: &str) -> Label {
+    ("account", account.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1e3
+}
 
 pub fn routes() -> Routes {
     Routes::new().route("/metrics", get(metrics))
@@ -48,6 +62,16 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
         "Ids with no final status",
         ConstGauge::new(status.pending as i64),
     );
+    registry.register(
+        "oldest_pending_seconds",
+        "The age of the oldest of those, or 0",
+        ConstGauge::new(seconds(status.oldest_pending_ms.unwrap_or(0))),
+    );
+    registry.register(
+        "order_wait_seconds",
+        "From an order's arrival to its ending, without withdrawals",
+        status.waits.clone(),
+    );
     for (name, help, count) in [
         ("saved", "Payments and withdrawals saved", status.saved),
         ("cancelled", "Ids cancelled", status.cancelled),
@@ -71,22 +95,41 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }
-    let available = Family::<_, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
-    let balances = Family::<_, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
+    let by_account: [(_, _, OfAccount); 5] = [
+        ("available", "What an account has once all that is signed is saved", &|_, it| {
+            Some(it.available as f64)
+        }),
+        (
+            "feed_lag_seconds",
+            "How far the slowest recent reader of its feed is behind",
+            &|_, it| it.feed_lag_ms.map(seconds),
+        ),
+        ("webhook_lag_seconds", "The age of the oldest payment that may be unposted", &|_, it| {
+            it.webhook_lag_ms.map(seconds)
+        }),
+        ("webhook_batch_size", "The most payments that the last post could have", &|_, it| {
+            it.webhook_batch_size.map(|it| it as f64)
+        }),
+        ("webhook_error", "Whether the status has an error for its posts", &|name, it| {
+            it.webhook_lag_ms.map(|_| status.webhook_errors.contains_key(name).into())
+        }),
+    ];
+    for (metric, help, value_of) in by_account {
+        let gauges = Gauges::default();
+        for (name, account) in &status.accounts {
+            if let Some(value) = value_of(name, account) {
+                gauges.get_or_create(&vec![label(name)]).set(value);
+            }
+        }
+        registry.register(metric, help, gauges);
+    }
+    let balances = Gauges::default();
     for (name, account) in &status.accounts {
-        // The encoder escapes nothing.
-        let name = name.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
         for sum in account.assets.iter().flatten() {
-            let labels = [("account", name.clone()), ("asset", sum.unit.code.clone())];
+            let labels = vec![label(name), ("asset", sum.unit.code.clone())];
             balances.get_or_create(&labels).set(sum.amount as f64);
         }
-        available.get_or_create(&[("account", name)]).set(account.available as f64);
     }
-    registry.register(
-        "available",
-        "What an account has once all that is signed is saved",
-        available,
-    );
     registry.register(
         "asset_balance",
         "What an account has of an asset besides the coin, in its smallest unit",

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{Routes, ServiceState, Shared};
 use crate::core::Wallet;
 use crate::incoming::Part;
+use crate::report::{NOT_SAVING, explain_bar};
+use crate::waits::Waits;
 use crate::{Node, Time, explain_refusal};
 
 /// In a stall no member gives a balance, and the status is wanted all the more.
@@ -45,6 +47,8 @@ pub struct Status {
     pub condition: Option<Condition>,
     pub pending: usize,
     pub waiting: usize,
+    pub oldest_pending_ms: Option<u64>,
+    pub waits: Waits,
     pub saved: u64,
     pub cancelled: u64,
     pub failed: u64,
@@ -71,6 +75,9 @@ pub struct Account {
     pub free_entries: usize,
     pub queued: usize,
     pub journal: &'static str,
+    pub feed_lag_ms: Option<u64>,
+    pub webhook_lag_ms: Option<u64>,
+    pub webhook_batch_size: Option<usize>,
     pub webhook_cursor: Option<String>,
     pub sub_accounts_cursor: Option<String>,
     pub former_cursors: BTreeMap<String, String>,
@@ -101,6 +108,18 @@ async fn ready(State(service): Shared) -> Result<&'static str> {
         Standing::Current => return Ok("ok\n"),
     };
     Err(explain_refusal("", &refusal).into())
+}
+
+fn why_not_posting(standing: Standing, member: Option<Condition>) -> Option<String> {
+    let why = match standing {
+        Standing::Current | Standing::StandingBy => return None,
+        Standing::CatchingUp if member == Some(Condition::Saving) => {
+            "it is catching up with the head".into()
+        }
+        Standing::CatchingUp => NOT_SAVING.into(),
+        Standing::Barred(bar) => explain_bar(bar),
+    };
+    Some(format!("the wallet posts only while it can pay: {why}"))
 }
 
 impl ServiceState {
@@ -179,10 +198,12 @@ impl ServiceState {
                     it.unlisted_formers(address),
                 )
             };
-            (it.summary(), it.unread_adoptions(), Vec::from_iter(addresses.into_iter().map(of)))
+            let accounts = Vec::from_iter(addresses.into_iter().map(of));
+            (it.summary(), it.oldest_arrival_ms(), it.unread_adoptions(), accounts)
         };
         let (
             Summary { standing, book, pending, waiting, counts, gone_until_ms, .. },
+            oldest_arrival_ms,
             unread_adoptions,
             accounts,
         ) = self.inspect(look).await?;
@@ -194,11 +215,19 @@ impl ServiceState {
         });
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
+        let mut postings = self.delivered.postings.all();
+        postings.retain(|_, _| standing != Standing::StandingBy);
+        let pause = why_not_posting(standing, link.condition);
+        let webhook_errors = postings.iter().filter_map(|(name, posting)| {
+            Some((name.clone(), pause.clone().or(posting.trouble.clone())?))
+        });
+        let feed_lags = self.feed_lags.by_account();
         let mut balances = self.balances.lock().expect("nothing panics under the lock");
         let accounts = accounts.into_iter().zip(funds).map(
             |((address, record, formers, unlisted_formers), (funds, assets))| {
                 let cursor = |address, part| self.delivered.get((address, part));
                 let former = |(it, _): (Address, _)| Some((it.to_string(), cursor(it, Part::Own)?));
+                let posting = self.name_of(address).and_then(|name| postings.get(name));
                 balances.extend(funds.available.map(|it| (address, it)));
                 Account {
                     address,
@@ -210,6 +239,9 @@ impl ServiceState {
                     free_entries: funds.free_entries,
                     queued: funds.queued,
                     journal,
+                    feed_lag_ms: feed_lags.get(&address).copied(),
+                    webhook_lag_ms: posting.map(|it| it.lag_ms()),
+                    webhook_batch_size: posting.and_then(|it| it.batch_size),
                     webhook_cursor: cursor(address, Part::Own),
                     sub_accounts_cursor: cursor(address, Part::SubAccounts),
                     former_cursors: formers.into_iter().filter_map(former).collect(),
@@ -236,6 +268,8 @@ impl ServiceState {
             condition: link.condition,
             pending,
             waiting,
+            oldest_pending_ms: oldest_arrival_ms.map(|it| Time::now().0.saturating_sub(it)),
+            waits: self.waits.lock().clone(),
             saved,
             cancelled,
             failed,
@@ -243,7 +277,7 @@ impl ServiceState {
             merges,
             history_gone_until: gone_until_ms.map(Time),
             unread_adoptions,
-            webhook_errors: self.delivered.troubles.lock().clone(),
+            webhook_errors: webhook_errors.collect(),
             webhook_places: self.delivered.places(),
             journal_damage: self.damage.iter().cloned().chain(corrections).collect(),
             accounts: self.accounts.keys().cloned().zip(accounts).collect(),

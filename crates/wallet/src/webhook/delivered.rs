@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::postings::Postings;
 use super::{INTERVAL, LONGEST_PAUSE};
 use crate::cursors::read_through;
 use crate::incoming::{Incoming, Part};
@@ -39,8 +40,7 @@ pub struct Delivered {
     cursors: Mutex<Cursors>,
     pub posted: AtomicU64,
     pub failures: AtomicU64,
-    /// By account's name: why its posts do not go on.
-    pub troubles: parking_lot::Mutex<BTreeMap<String, String>>,
+    pub postings: Postings,
 }
 
 impl Delivered {
@@ -62,7 +62,7 @@ impl Delivered {
             cursors: cursors.into(),
             posted: 0.into(),
             failures: 0.into(),
-            troubles: <_>::default(),
+            postings: <_>::default(),
         })
     }
 
