@@ -1,6 +1,8 @@
 # Lying sources can use up an exit's turns
 
-**Open.** 0.8.0 wins all three cases, so they are regressions from [our fixes of contests](a-rollback-erased-a-small-gain.md). They need `exit` with a source (`--ask-node` or a watchtower) that shows certificates one by one.
+**Fixed** in 0.10.0 by [one rule for contests](../decisions/contests.md). The rest of this entry is as of 0.9.0.
+
+0.8.0 wins all three cases, so they are regressions from [our fixes of contests](a-rollback-erased-a-small-gain.md). They need `exit` with a source (`--ask-node` or a watchtower) that shows certificates one by one.
 
 **Found by** a model tester of those fixes, on real processes, after the product was frozen for its last checks.
 

@@ -11,7 +11,7 @@ Every planned feature is now built. Most goals for speed are missed.
 The last changes to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
-`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come the turns of contests, where [three fixes in a row each caused new losses](../bugs/lying-sources-can-use-up-an-exits-turns.md), and a thief's links, as rival endings have no total order.
+`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come a thief's links, as rival endings have no total order.
 
 ### Checks that ask too little
 
@@ -22,7 +22,6 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | The wallets' simulator allows `saved` for a thief's copy behind a gap or in a stranger's book, an `Undated` refusal beside such a copy, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
 | A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
 | The simulator changes no group's members. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
-| The timed test of old connections takes the best of up to eight trials. Those in which every trial counts use virtual time, or blocks that the test makes. | A guard that is only sometimes slow. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
 | `stored_files.rs` has no volumes, groups or staged programs. | Errors that become defaults. |
 | `pay_through` allows `unknown` after 2.5 s in every test that uses it. | A group that stays leaderless for long. |

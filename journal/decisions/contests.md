@@ -1,0 +1,60 @@
+# One rule for contests
+
+**The problem.** Release 0.9.0 listed four ways to lose money in a contest window. Three fixes in a row had each caused losses that only the next model tester found, and two of the four were cases that 0.8.0 had won.
+Three places decided when to contest: the guard, `exit` and the watchtower. The simulator ran only the first, and its watchtower was not the one that shipped.
+
+A model of those rules, searched against a cheat, found the losses and two causes.
+
+1. **The window's last moment could come again and again.** The run of 13 counted blocks could be the last 13, so a bought block brought the end back. A guard had to pay each time, and any reserve runs out.
+2. **Guards judged gains.** A cheat controls those, as it can contest with a certificate in between.
+
+## What was chosen
+
+**The ledger** puts the run before the last 13 blocks. A block that does not count sets the window back to 26 if it has 14 to 25 left, and otherwise leaves it.
+
+**A guard** has four stages, which begin at the close and with 26, 13 and 3 blocks left. In each it picks its highest certificate once, and then offers exactly that until the ledger has it. This is `decide` in `crates/guard/src/contest.rs`.
+It replaces `exit`'s turns for each source, the four kinds of gain, four kinds of memory in the guard, and the watchtower's own rule.
+
+No design with finite fees can promise as much at 13 or 3 as at 26. To outlast floods with rollbacks takes a run, a cheat can begin any run again, and each new beginning would cost a fee.
+
+| Option | Why not |
+|---|---|
+| Fixed moments in the old window | A decoy takes the last one, a bought block brings 13 back, and the true certificate gets none. |
+| The run as the last 13 blocks | The same. |
+| The outbid party pays, or a bond | Sources make the guard outbid itself, which burns all 12 fees. |
+| A limit on each member's contests, with an extension after each, as in Hydra | Decoys use them up before the true certificate comes. |
+| The head pays for contests | A liar burnt a fee in each of 44 blocks, and with bought blocks a fund of 250. |
+| Setting every running window to 26 at the upgrade | It would change what the ledger had told its users. Only a window with under 26 blocks left keeps its old run instead. |
+| Forgetting the pick when a rollback erases the close | The cheat can replay each contest that was signed, so each erased close would cost one more fee. Keeping it costs at most the first stage, as a close is final long before 26 blocks are left. |
+
+## The search
+
+`crates/guard/src/contest/search.rs` runs `decide` and the ledger's own `Window` through every play of a cheat. With two fees and a window of 44, that is 0.4 million positions for the promise at 26. It finds no loss, and one with a fee less at each of 26, 13 and 3.
+It also finds a loss for each of 13 mutants: with no run, with the run last, without each stage, with 25 for 26 or 12 for 13, with more picks than one, with stages that come again or lapse unused, and with a pick that is offered once or replaced by the newest.
+
+It charges a fee for every contest that the guard signs, as if the cheat could replay them all. That overcharges, as most spend the same entry. So it is safe for the promises, but the losses of two mutants, the newest for the pick and stages that come again, may be harder to bring about than it says.
+
+Two guesses were wrong.
+
+- The first version had a guard with no fee left offer nothing, and so found a loss with three fees. But a fee is only gone if its contest has landed, and that contest is then high enough.
+- A restart was thought to cost one fee. After a fork that is shorter than what it erased, it cost two, because the window was back in a stage that the guard had forgotten. It is one with other forks, and never more than four.
+
+The search has one guard, and no rival chains, amendments, leases, erased closes or queue. `crates/guard/tests/guard/contests.rs` and the simulator run whole guards on the whole ledger.
+
+## What it costs
+
+| 400 stale closes, in blocks past the window | 0.9.0, by the model | Now, by the model | Now, [measured](../../docs/mass-exit.md#sizing) |
+|---|---|---|---|
+| At once | 4 | 4 | 4 |
+| At once, with liars | 9 | 7 | 7 |
+| The worst two waves | 4 | 16 | 16 |
+| The same, with liars | 9 to 17 | 32 | 31 |
+
+The simulator's case of a dear flood with rollbacks makes two waves by itself. It takes 144 blocks, and its limit went from 140 to 152.
+
+A certificate that comes after a pick waits for the next stage, even the member's own. So 0.9.0 won some cases that are now lost: a large gain that came after the pick at 3, or after the pick at 13 with a rollback to follow. It paid for those with the fees that liars could drain.
+
+## Leads
+
+- Each node of a group picks for itself from one fuel key. By reading, a liar that shows each a different certificate in every stage can make that 12 contests. The first two stages take at most 6 of the reserve's 12 fees.
+- By reading, a follower that first sees a close with 3 blocks left picks at once. If its leader is cut off from the ledger and saves one more snapshot before it hears of that, the follower has no stage for it. That needs the ledger's operator to hurry the window.
