@@ -37,6 +37,7 @@ How one member gets every coin back, also when all heads close at once.
 
 - [A contest window that stops under congestion](decisions/congestion-aware-window.md)
 - [A window that trusts only what was paid](decisions/paid-window.md)
+- [One rule for contests](decisions/contests.md)
 - [A hurried window outruns the lease](decisions/a-hurried-window.md)
 - [How close rollbacks may be, and why one block in 13 stops a window](decisions/how-close-rollbacks-may-be.md)
 - [Following the ledger](decisions/ledger-follower.md)
@@ -272,6 +273,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [`exit` could close a head without `--yes`](bugs/exit-closes-unconfirmed.md)
 - [A release that crashed a moment after its start left no guard](bugs/a-late-crash-left-no-guard.md)
 - [A poll stayed at a failed gateway](bugs/a-poll-stayed-at-a-failed-gateway.md)
+- [A replayed view blinded a guard for good](bugs/a-replayed-view-blinded-a-guard.md)
+- [`exit` called a loss a success](bugs/an-exit-called-a-loss-a-success.md)
 - [A staged program died with the data disk](bugs/a-staged-program-died-with-the-data-disk.md)
 - [A stop was lost in the switch](bugs/a-stop-was-lost-in-the-switch.md)
 - [Under its systemd unit, a watchtower lost its token with its disk](bugs/a-watchtowers-unit-lost-its-token.md)
