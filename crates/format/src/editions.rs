@@ -87,11 +87,15 @@ impl Manifest {
         self.editions().find_map(|it| Some(it.members[it.member_closing_with(key)?].keys.funds))
     }
 
-    /// The edition that brought the members and keys which `edition` has.
+    /// The edition that brought the members and keys which `edition` has. A stay brings them anew,
+    /// so that no link joins two lives.
     pub fn seating(&self, edition: u32) -> u32 {
         let at = self.at(edition);
         let before = self.earlier.iter().take(at.edition() as usize).rev();
-        before.take_while(|it| it.members == at.members).last().unwrap_or(at).edition()
+        let is_same = |it: &&Self| {
+            it.members == at.members && (at.is_of_first_life() || it.life() == at.life())
+        };
+        before.take_while(is_same).last().unwrap_or(at).edition()
     }
 
     /// Whether all members of `later` sign under this manifest too, with the same head keys.

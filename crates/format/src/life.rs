@@ -7,7 +7,9 @@ use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_OPEN_ROUNDS;
-use crate::{Amounts, Certificate, HeadId, Header, HeaderRef, Manifest, MemberKeys};
+use crate::{
+    Amounts, Certificate, HeadId, HeadOnLedger, HeadView, Header, HeaderRef, Manifest, MemberKeys,
+};
 
 /// The hash of a life's first manifest, so the first life has its head's id. The main ledger keeps
 /// a record for each life, and is asked for it by this.
@@ -148,5 +150,26 @@ impl Lives {
     /// The first manifest of the life after `ended`, with all before it.
     pub fn manifest_after(&self, ended: &EndedLife) -> Manifest {
         self.manifest.through(ended.next.header.edition())
+    }
+}
+
+impl HeadOnLedger {
+    pub fn life(&self) -> LifeId {
+        self.amended.as_ref().map_or(self.certificate.header.head, |it| it.manifest.life())
+    }
+}
+
+impl HeadView {
+    /// How a stay has ended the life that this shows, at the tip.
+    pub fn ending(&self) -> Option<&EndedLife> {
+        self.lives.as_ref()?.ending_of(self.head.as_ref()?.life())
+    }
+
+    /// The stays from that one on, as far as they are final.
+    pub fn final_stays(&self) -> impl DoubleEndedIterator<Item = &EndedLife> {
+        let (from, all) = (self.ending().map(|it| it.height), self.lives.iter());
+        let is_wanted =
+            move |height| from.is_some_and(|it| (it..=self.last_final.height).contains(height));
+        all.flat_map(|it| &it.ended).filter(move |it| is_wanted(&it.height))
     }
 }

@@ -69,7 +69,7 @@ pub enum Invalid {
     OtherTerms,
     #[error("it pays a firm that the head has paid out and gone on without")]
     PayeeLeft,
-    #[error("it is a link or a Rekey of a firm that the head has paid out and gone on without")]
+    #[error("its money or its account is that of an owner whom the head has paid out")]
     OwnerLeft,
 }
 

@@ -1,4 +1,4 @@
-//! `Close`, `Contest` and `Settle`: every member's duty at once, and a watchtower's.
+//! `Close`, `Contest`, and `Settle` or `Stay`: every member's duty at once, and a watchtower's.
 //!
 //! They always bid the dispute fee. That outbids any cheaper flood, a dearer one stops the window's
 //! clock, and honest duplicates lose in the queue without paying.
@@ -10,11 +10,13 @@ use crate::Context;
 use crate::contest::{self, Pick};
 use crate::fuel::{ExitFuel, cover, dispute_fee, spend, total};
 use crate::offering::{Job, Offering};
+use crate::staying::Staying;
 
 #[derive(Default)]
 pub(crate) struct Disputes {
     /// It outlasts an erased close too, as the contest that was signed for it can still be replayed.
     pick: Option<Pick<Certificate>>,
+    pub staying: Staying,
 }
 
 impl Disputes {
@@ -29,11 +31,12 @@ impl Disputes {
     }
 
     fn due(&mut self, context: &Context, offering: &Offering) -> Option<Operation> {
-        let (head, knows, on_ledger) = (context.head, context.knows, context.view.head.as_ref()?);
+        let (head, knows, on_ledger) = (context.life, context.knows, context.view.head.as_ref()?);
         let higher = knows.highest_accepted(on_ledger);
         let highest = higher.unwrap_or(&on_ledger.certificate);
         match on_ledger.phase {
             Phase::Settled { .. } => None,
+            _ if context.view.ending().is_some() => None,
             _ if highest.header.last => {
                 Some(Operation::Settle { head, last: Some(highest.clone()) })
             }
@@ -46,7 +49,9 @@ impl Disputes {
                 let (_, by) = closer.filter(|_| knows.closing && can_spare)?;
                 Some(Operation::Close { head, by, certificate: higher.cloned() })
             }
-            Phase::Closed { blocks_left: 0, .. } => Some(Operation::Settle { head, last: None }),
+            Phase::Closed { blocks_left: 0, .. } => {
+                Some(self.staying.settlement(context, on_ledger))
+            }
             Phase::Closed { .. } if mutant("no-contest") => None,
             // It may take the last fee: `Settle` has no deadline, and anyone can pay for that.
             Phase::Closed { blocks_left, .. } => {
@@ -76,6 +81,7 @@ fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 {
     let higher = best.filter(|best| on_ledger.accepts(best));
     match on_ledger.phase {
         Phase::Settled { .. } => 0,
+        _ if view.ending().is_some() => 0,
         _ if higher.unwrap_or(&on_ledger.certificate).header.last => 1,
         Phase::Open => 2,
         Phase::Closed { blocks_left, .. } => 1 + u64::from(blocks_left > 0 && higher.is_some()),
@@ -90,7 +96,7 @@ fn inputs_for(context: &Context, offering: &Offering) -> Option<Vec<FuelEntry>> 
         .former_fuel(Job::Dispute, fuel.all(), fee)
         .or_else(|| {
             // Heads that share a fuel key start at different entries.
-            let start = usize::from(context.head.0[0]) % fuel.reserve.len().max(1);
+            let start = usize::from(context.life.0[0]) % fuel.reserve.len().max(1);
             let mut entries = fuel.reserve[start..].iter().chain(&fuel.reserve[..start]);
             entries.find(|it| it.entry.amount >= fee).map(|it| vec![*it])
         })

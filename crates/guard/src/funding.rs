@@ -19,7 +19,7 @@ pub(crate) fn approvable(view: &HeadView, manifest: &Manifest, entry_count: u64)
     let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) else {
         return Vec::new();
     };
-    let manifest = manifest.at(head.certificate.header.edition());
+    let manifest = manifest.through(head.certificate.header.edition());
     let mut entry_room = manifest.terms.max_entries.saturating_sub(entry_count);
     let mut held = head.balance.clone();
     let fits = |(_, deposit): &&(DepositId, Deposit)| {

@@ -16,11 +16,12 @@ mod lists;
 mod offering;
 mod reshape;
 mod rival;
+mod staying;
 mod tower;
 mod trace;
 
 use headwater_format::{
-    BlockRef, Certificate, DepositId, EntryId, Hash, HeadId, HeadOnLedger, HeadView, KnownManifest,
+    BlockRef, Certificate, DepositId, EntryId, Hash, HeadOnLedger, HeadView, KnownManifest, LifeId,
     List, Manifest, Page, Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
 };
 use headwater_mutants::mutant;
@@ -99,7 +100,7 @@ pub struct Guard {
     coming: Option<Manifest>,
     is_taken_back: bool,
     awaits_joiners: bool,
-    head: HeadId,
+    life: LifeId,
     /// An earlier process of the owner's may have paid a header from the reserve.
     may_have_borrowed: bool,
     offering: Offering,
@@ -117,6 +118,9 @@ struct OfferInputs {
     tip: BlockRef,
     closing: bool,
     has_first: bool,
+    is_stay_news: bool,
+    /// The edition of the view's header, which tells lives apart.
+    edition: Option<u32>,
     wanted_trace: Option<u64>,
     /// The best certificate's rank, while a dispute needs it.
     disputed: Option<Rank>,
@@ -138,6 +142,8 @@ impl OfferInputs {
             tip: view.tip,
             closing: knows.closing,
             has_first: knows.first.is_some(),
+            is_stay_news: false,
+            edition: view.head.as_ref().map(|it| it.certificate.header.edition()),
             wanted_trace: knows.wanted_trace,
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.rank()),
             disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::rank),
@@ -156,7 +162,7 @@ struct Context<'a> {
     coming: Option<&'a Manifest>,
     /// Those with the highest fee that a dispute may come to cost.
     fuel_terms: Terms,
-    head: HeadId,
+    life: LifeId,
     view: &'a HeadView,
     knows: &'a Knowledge<'a>,
     fees: Fees,
@@ -167,7 +173,7 @@ impl<'a> Context<'a> {
     fn new(
         (manifest, coming): (&'a Manifest, Option<&'a Manifest>),
         is_taken_back: bool,
-        head: HeadId,
+        life: LifeId,
         view: &'a HeadView,
         knows: &'a Knowledge<'a>,
     ) -> Self {
@@ -182,7 +188,7 @@ impl<'a> Context<'a> {
             Some(dearer) if dearer.has_reserve() || !dearer.needs_more(&next, 0) => (next, dearer),
             _ => (terms, fuel),
         };
-        Self { manifest, coming, fuel_terms, head, view, knows, fees, fuel }
+        Self { manifest, coming, fuel_terms, life, view, knows, fees, fuel }
     }
 }
 
@@ -195,7 +201,7 @@ impl Guard {
     /// `closer` is the member's head or funds key. A watchtower has none, and so cannot close.
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
         Self {
-            head: manifest.head_id(),
+            life: manifest.head_id(),
             coming: None,
             is_taken_back: false,
             awaits_joiners: false,
@@ -259,14 +265,14 @@ impl Guard {
         if self.last_inputs.as_ref() == Some(&inputs)
             || view.ledger != self.known.newest().ledger
             || view.fuel.first().is_some_and(|it| it.entry.address.owner != self.fuel_key())
+            || !self.follow(view)
         {
             return Vec::new();
         }
-        self.known.on_view(view);
         let context = Context::new(
             (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
-            self.head,
+            self.life,
             view,
             knows,
         );
@@ -318,10 +324,13 @@ impl Guard {
     /// In place of [`Self::offers`], for someone who only pays a head's lists and pages. Call it once
     /// for each tip.
     pub fn payout_offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
+        if !self.follow(view) {
+            return Vec::new();
+        }
         let context = Context::new(
             (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
-            self.head,
+            self.life,
             view,
             knows,
         );

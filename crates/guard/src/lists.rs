@@ -42,7 +42,7 @@ pub(crate) fn offer(
         let affordable = (total(&inputs) - fee) / context.fees.dispute_fee;
         let parts = (1 + missing).min(affordable).clamp(1, WORKING_ENTRIES);
         missing -= parts - 1;
-        let payout = Operation::Payout { head: context.head, number, list };
+        let payout = Operation::Payout { head: context.life, number, list };
         offering.send(job, spend(&inputs, fee, Some(payout), &[], parts));
     }
 }

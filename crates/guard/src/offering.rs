@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{
-    Body, DepositId, FuelEntry, Manifest, Operation, PublicKey, SecretKey, Transfer,
+    Body, DepositId, FuelEntry, LifeId, Manifest, Operation, PublicKey, SecretKey, Transfer,
 };
 
 use crate::fuel::{FuelSplit, Loan, cover};
@@ -21,7 +21,7 @@ pub(crate) enum Job {
     /// The header of this stage, or else the `Amend` itself.
     Amend(Option<(u32, bool, bool)>),
     Recover(DepositId),
-    Fanout(u64),
+    Fanout(LifeId, u64),
     /// By the list's withdrawal number.
     Payout(u64),
 }

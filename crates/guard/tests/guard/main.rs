@@ -7,5 +7,6 @@ mod fuel;
 mod funding;
 mod rivals;
 mod scale;
+mod stays;
 mod waves;
 mod world;

@@ -1,0 +1,86 @@
+//! A guard's part in a stay: offering it, affording it, and following the head into its next life.
+
+use std::sync::Arc;
+
+use headwater_format::{
+    Certificate, HeadOnLedger, HeadView, LifeId, Operation, Page, PagesPaid, Stay,
+};
+use headwater_mutants::mutant;
+
+use crate::fuel::{ExitFuel, dispute_fee, reserve_amount};
+use crate::{Context, Guard};
+
+/// A ledger that knows no stays must not keep the owner's money for ever. So in one of this many
+/// blocks it is offered a `Settle`, which displaces no stay.
+const SETTLE_EVERY_BLOCKS: u64 = 4;
+/// Besides the one that an exit's fuel counts on. Liars can bring on a contest at each stage.
+const FURTHER_CONTESTS: u64 = 3;
+
+#[derive(Default)]
+pub(crate) struct Staying {
+    stay: Option<Box<Stay>>,
+    /// The tip's when the stay was first due.
+    due_height: Option<u64>,
+}
+
+impl Staying {
+    /// What ends a life whose window is over.
+    pub fn settlement(&mut self, context: &Context, on_ledger: &HeadOnLedger) -> Operation {
+        let follows = |stay: &&Stay| {
+            let next = on_ledger.next_life(context.manifest, &stay.stayers);
+            next.is_ok_and(|(_, first)| first == stay.certificate.header)
+                || mutant("offer-an-outdated-stay")
+        };
+        let height = context.view.tip.height;
+        let stay = self.stay.as_deref().filter(follows).filter(|_| {
+            let waited = height.saturating_sub(*self.due_height.get_or_insert(height));
+            !(waited + 1).is_multiple_of(SETTLE_EVERY_BLOCKS) || mutant("only-ever-stay")
+        });
+        let settle = Operation::Settle { head: context.life, last: None };
+        stay.map_or(settle, |stay| Operation::Stay(stay.clone().into()))
+    }
+}
+
+impl Guard {
+    /// It offers that in place of a `Settle`, as long as it follows from the ledger's header.
+    pub fn set_stay(&mut self, stay: Option<&Stay>) {
+        if self.disputes.staying.stay.as_deref() != stay {
+            self.disputes.staying = Staying { stay: stay.cloned().map(Box::new), due_height: None };
+            self.last_inputs.iter_mut().for_each(|it| it.is_stay_news = true);
+        }
+    }
+
+    /// All pages of a life before the one that its views show.
+    pub fn set_earlier_pages(&mut self, pages: Option<(LifeId, Arc<[Page]>)>) {
+        self.fanout.earlier = pages;
+    }
+
+    /// What a stay takes: this exit, every page, and then a whole reserve, without which the new
+    /// life would sign nothing.
+    pub fn stay_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
+        let (exit, terms) = (self.exit_fuel(view, best), view.terms(self.known.newest()));
+        let headers = best.into_iter().chain(view.head.as_ref().map(|it| &it.certificate));
+        let own = headers.map(|it| it.header.other_owners.page_count()).max().unwrap_or(0);
+        let earlier = view.lives.iter().flat_map(|it| &it.ended).map(|it| match &it.pages {
+            PagesPaid::These(paid) => it.last.other_owners.page_count() - paid.len() as u64,
+            PagesPaid::All { .. } => 0,
+        });
+        // One more contest is for the header that the ledger has, and one fee reshapes the rest.
+        let fees = dispute_fee(view, &terms).saturating_mul(FURTHER_CONTESTS + 2);
+        let pages = view.min_fee.saturating_mul(earlier.fold(own, u64::saturating_add));
+        let more = [fees, pages, reserve_amount(&terms)];
+        ExitFuel { needs: more.into_iter().fold(exit.needs, u64::saturating_add), ..exit }
+    }
+
+    /// The owner chooses the life, by asking for its view. False for one that the guard has left.
+    pub(crate) fn follow(&mut self, view: &HeadView) -> bool {
+        let Some(head) = &view.head else { return self.known.in_force().is_of_first_life() };
+        head.amended.iter().for_each(|it| _ = self.known.enter(&it.manifest));
+        self.known.on_view(view);
+        let life = self.known.in_force().life();
+        if std::mem::replace(&mut self.life, life) != life && !mutant("picks-outlive-a-stay") {
+            (self.disputes, self.funding, self.waits) = Default::default();
+        }
+        head.life() == life
+    }
+}
