@@ -258,6 +258,9 @@ impl Content {
             is_damaged: _,
             repairs: _,
             chosen: _,
+            // A group takes no part in a stay.
+            life: _,
+            staying: _,
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));
@@ -332,6 +335,7 @@ impl Content {
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),
+            Record::NextLife(_) | Record::Undo(_) | Record::Staying(_) => Admitted::Stray,
             _ => Admitted::New,
         };
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {

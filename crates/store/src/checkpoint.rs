@@ -327,6 +327,14 @@ impl Database {
         self.shared.disk.sync_directory()
     }
 
+    /// Likewise, and durable once the folder is synced.
+    pub(crate) fn drop_checkpoints_after(&self, last: u64) -> io::Result<()> {
+        let names = self.shared.disk.list()?;
+        let mut later =
+            numbers(COMPLETE, &names).chain(numbers(PARTIAL, &names)).filter(|it| *it > last);
+        later.try_for_each(|number| self.trash_checkpoint(number))
+    }
+
     fn trash_checkpoint(&self, number: u64) -> io::Result<()> {
         let mut partials = self.shared.checkpoints.partial.lock();
         partials.remove(&number);

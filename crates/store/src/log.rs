@@ -112,9 +112,11 @@ impl Log {
                 next_round += 1;
                 round.header.number == next_round - 1
             }
-            Record::Rebase(_) | Record::Rewind(_) | Record::Skipped { .. } | Record::Vouched(_) => {
-                false
-            }
+            Record::Rebase(_)
+            | Record::Rewind(_)
+            | Record::Undo(_)
+            | Record::Skipped { .. }
+            | Record::Vouched(_) => false,
             _ => true,
         };
         let bytes = records.iter().map(frame_bytes).sum::<u64>();
@@ -223,7 +225,10 @@ impl Log {
         writer.staged.push((frame, Some(record.clone())));
         writer.has_records = true;
         match kind {
-            Kind::Round | Kind::Rewind => self.next_round = number + 1,
+            Kind::Round => self.next_round = number + 1,
+            Kind::Rewind => {
+                (self.next_round, self.certified) = (number + 1, self.certified.min(number))
+            }
             Kind::Certified => self.certified = number,
             Kind::Rebase => (self.next_round, self.certified) = (number + 1, 0),
             Kind::Opening | Kind::Fact | Kind::Synced => {}
@@ -248,7 +253,8 @@ impl Log {
             Record::Rebase(base) if *base < u64::MAX / 2 => Ok((Kind::Rebase, *base)),
             Record::Rebase(base) => Err(misuse(format!("no head reaches round {base}"))),
             Record::Rewind(last) if (certified..next).contains(last) => Ok((Kind::Rewind, *last)),
-            Record::Rewind(last) => Err(misuse(format!(
+            Record::Undo(last) if *last < next => Ok((Kind::Rewind, *last)),
+            Record::Rewind(last) | Record::Undo(last) => Err(misuse(format!(
                 "cannot go back to round {last}: {certified} is certified, and {next} is next"
             ))),
             _ => Ok((Kind::Fact, 0)),

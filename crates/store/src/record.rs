@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
 use crate::pending::PendingChunks;
-use crate::{Chosen, Skipped, lean_round};
+use crate::{Chosen, NextLife, Skipped, lean_round};
 
 /// Stored by position, so new kinds go last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +81,12 @@ pub enum Record {
     Chosen(Arc<Chosen>),
     /// Drops an `Ending` that a group never committed.
     NotEnding,
+    /// The next start begins that life. Replaces the last.
+    NextLife(Arc<NextLife>),
+    /// As `Rewind`, for a stay: it drops certified rounds too.
+    Undo(u64),
+    /// The operator's order to stay, and what has come of it. Replaces the last.
+    Staying(Vec<u8>),
 }
 
 /// An operator's order that the member start no close.
@@ -177,6 +183,11 @@ pub struct Summary {
     /// The newest `Chosen` record, unless the log's rounds have changed since.
     #[borsh(skip)]
     pub chosen: Option<Arc<Chosen>>,
+    /// The newest `NextLife` record. Once a store is open for writing, it is the member's present life.
+    #[borsh(skip)]
+    pub life: Option<Arc<NextLife>>,
+    #[borsh(skip)]
+    pub staying: Option<Vec<u8>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -196,7 +207,9 @@ impl Summary {
         match record {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
             Record::Chosen(chosen) => self.chosen = Some(chosen.clone()),
-            Record::Round(_) | Record::Rewind(_) | Record::Rebase(_) => self.chosen = None,
+            Record::Round(_) | Record::Rewind(_) | Record::Rebase(_) | Record::Undo(_) => {
+                self.chosen = None
+            }
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Refusable(chunks) => self.refusable.clone_from(chunks),
             Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),
@@ -229,6 +242,7 @@ impl Summary {
     pub(crate) fn salvage(&mut self, record: &Record) {
         match record {
             Record::Certified(certificate) | Record::Best(certificate) => {
+                self.end_life_before(certificate);
                 if certificate.number() == 0 {
                     self.first = Some(certificate.clone());
                 }
@@ -236,6 +250,8 @@ impl Summary {
                     self.best = Some(certificate.clone());
                 }
             }
+            Record::NextLife(life) => self.life = Some(life.clone()),
+            Record::Staying(all) => self.staying = Some(all.clone()),
             Record::Word(time_ms) => self.word_ms = *time_ms,
             // A group's leader that has none clears its followers' with an empty one.
             Record::Amending(all) => self.amending = (!all.is_empty()).then(|| all.clone()),

@@ -14,7 +14,7 @@ use crate::spans::{Opening, Span, Spans};
 use crate::upkeep::Stock;
 use crate::{
     Database, Disk, Log, ReadOnlyDisk, Record, StoreConfig, Summary, aside, if_sound, is_damage,
-    rest, unsure,
+    next_life, rest, unsure,
 };
 
 /// A start reads so many of the segments that were set aside.
@@ -24,13 +24,20 @@ const NEWEST_ASIDE: usize = 4;
 /// nothing and fails, as no other disk may have those records. Try again then.
 ///
 /// A disk that cannot be written still opens, so that the guard gets its certificate.
-/// [`Log::append`] fails until it can be.
+/// [`Log::append`] fails until it can be. One that has yet to begin a [`crate::NextLife`] does not open.
 pub fn open(
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Database, Summary)> {
-    open_unless(disk, head, config, Err)
+    let (mut log, db, first) = open_unless(disk.clone(), head, config, Err)?;
+    if !next_life::begin(&mut log, &db, &first)? {
+        return Ok((log, db, first));
+    }
+    drop((log, db));
+    let (log, db, facts) = open_unless(disk, head, config, Err)?;
+    let repairs = first.repairs.into_iter().chain(facts.repairs).collect();
+    Ok((log, db, Summary { repairs, is_damaged: first.is_damaged || facts.is_damaged, ..facts }))
 }
 
 /// For a disk that is only read. It does without whatever gives errors.

@@ -34,17 +34,22 @@ impl BorshSerialize for Opening {
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
         let Summary { word_ms, pending_after, successions, refusable, pending_at, .. } =
             &self.facts;
+        let has_stays = self.facts.life.is_some() || self.facts.staying.is_some();
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
             && pending_at.is_empty()
             && self.facts.amending.is_none()
             && self.facts.chosen.is_none()
+            && !has_stays
         {
             return Ok(());
         }
         (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
             .serialize(writer)?;
         match (&self.facts.amending, &self.facts.chosen) {
+            newest if has_stays => {
+                (newest, &self.facts.life, &self.facts.staying).serialize(writer)
+            }
             (None, None) => Ok(()),
             newest => newest.serialize(writer),
         }
@@ -71,6 +76,7 @@ impl BorshDeserialize for Opening {
         let facts = Summary { refusable: added_later(rest)?, ..facts };
         let facts = Summary { amending: added_later(rest)?, ..facts };
         let facts = Summary { chosen: added_later(rest)?, ..facts };
+        let facts = Summary { life: added_later(rest)?, staying: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),
@@ -148,7 +154,11 @@ impl Spans {
 
     fn drop_from(&mut self, first: u64) {
         if first < self.rounds.end {
-            self.spans.iter_mut().for_each(|span| span.rounds.end = span.rounds.end.min(first));
+            for Span { rounds, certificates, .. } in &mut self.spans {
+                (rounds.end, certificates.end) =
+                    (rounds.end.min(first), certificates.end.min(first));
+            }
+            self.certified = self.certified.min(first.saturating_sub(1));
             self.rounds = self.rounds.start.min(first)..first;
         }
     }

@@ -125,6 +125,11 @@ impl StandIns {
         ids.into_iter().filter(|id| id.1 <= checkpoint).try_for_each(|id| self.remove(disk, id))
     }
 
+    pub fn drop_after(&self, disk: &dyn Disk, last: u64) -> io::Result<()> {
+        let ids: Vec<_> = self.files.lock().keys().copied().collect();
+        ids.into_iter().filter(|id| id.1 > last).try_for_each(|id| self.remove(disk, id))
+    }
+
     fn remove(&self, disk: &dyn Disk, id: FileId) -> io::Result<()> {
         self.files.lock().remove(&id);
         self.last_read.lock().take();

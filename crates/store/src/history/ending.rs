@@ -4,20 +4,20 @@
 //! its last round is saved, and one that would keep saved rounds waiting is made to end earlier.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use headwater_format::Certificate;
 
 use super::block::Packer;
 use super::keys::post;
 use super::write::{PART_MS, Thinning};
-use super::{Backlog, HistoryError, PartName};
+use super::{Backlog, HistoryError, PartName, Posting};
 use crate::files::ignore_missing;
 use crate::{Database, Horizon};
 
 /// Under any traffic the head's own clock ends the part first, and alike at every node of a group.
 const OVERDUE_MS: u64 = PART_MS + 60_000;
-const UNSAVED_SUFFIX: &str = ".unsaved";
+pub(super) const UNSAVED_SUFFIX: &str = ".unsaved";
 
 impl Database {
     pub fn note_saved(&self, saved: Horizon) {
@@ -87,14 +87,33 @@ impl Database {
             }
             return Ok(false);
         };
+        let Some((part, postings)) = self.write_ended_part(rounds.start..saved + 1, first_ms)?
+        else {
+            return Ok(false);
+        };
+        writing.take_if(|_| written.is_none());
+        self.publish_part(part, "headwater-draft-ended-index", postings)?;
+        if let Some(old) = written.filter(|old| old.rounds() == part.rounds() && *old != part) {
+            history.remove_part(old);
+        }
+        Ok(true)
+    }
+
+    /// With its postings. None if one of these rounds is not here.
+    pub(super) fn write_ended_part(
+        &self,
+        rounds: Range<u64>,
+        first_ms: u64,
+    ) -> io::Result<Option<(PartName, Vec<Posting>)>> {
+        let history = self.history();
         let (mut thinning, mut packer, mut postings) = <(Thinning, Packer, Vec<_>)>::default();
         let mut file = self.create_part("headwater-draft-ended")?;
-        for number in rounds.start..=saved {
+        for number in rounds.clone() {
             let Some(mut round) = HistoryError::if_here(self.applied_round(number))? else {
-                return Ok(false);
+                return Ok(None);
             };
             // An archive ends at its last certificate.
-            if number < saved {
+            if number + 1 < rounds.end {
                 thinning.apply(&mut round);
             }
             let ids: Vec<_> = round.transfers.iter().map(|it| it.transfer.id()).collect();
@@ -103,13 +122,7 @@ impl Database {
             file.append(&packer.take())?;
         }
         file.append(&packer.finish()?)?;
-        let part = file.finish(&*history.disk, rounds.start..saved + 1, first_ms)?;
-        writing.take_if(|_| written.is_none());
-        self.publish_part(part, "headwater-draft-ended-index", postings)?;
-        if let Some(old) = written.filter(|old| old.rounds() == part.rounds() && *old != part) {
-            history.remove_part(old);
-        }
-        Ok(true)
+        Ok(Some((file.finish(&*history.disk, rounds, first_ms)?, postings)))
     }
 
     /// Whether that is the final snapshot, and its part has it without the certificate that it could have.

@@ -29,6 +29,7 @@ mod run;
 mod settling;
 mod share;
 mod stored;
+mod undone;
 mod unproven;
 mod varint;
 mod volumes;

@@ -23,6 +23,7 @@ mod read_costs;
 mod recycling;
 mod settled;
 mod statements;
+mod stays;
 mod stored_format;
 mod unreadable;
 mod volumes;

@@ -162,6 +162,9 @@ impl Model {
             | Record::Ended(_)
             | Record::Refusable(_)
             | Record::PendingSinceDoubt(_)
+            | Record::NextLife(_)
+            | Record::Undo(_)
+            | Record::Staying(_)
             | Record::PendingAt { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
