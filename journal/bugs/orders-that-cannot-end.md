@@ -19,6 +19,13 @@ It cannot be `saved`. It cannot be `failed` either: no book can record that, and
 
 The report says to send it to the next head, where it is paid.
 
+For 0.10.0 we looked again at moving the date, to the block that makes the settlement final. A wallet that is in touch takes no order after that, so only those that are cut off would be left. It is not safe while a next book goes by the settlement's date:
+
+- A journal that 0.9.0 has made for the next head pays every order from after the settling block. A wallet of the old head cannot know which release made it, or will. It would fail an order that is paid there, and a wrong final status is worse than none.
+- Both heads must have the same date. The block that makes a settlement final is not final itself, so two wallets can read two times for it. A fixed margin after the settlement is the same for all, but blocks can come later than announced.
+
+Both go away once a new book pays only orders from after its own first link, and that link waits for the payout to be final. That needs `wallet move` to be gone.
+
 ## A new order with no date
 
 Once the wallet knows of the settlement, such an order gets 410 `pruned`, as it does in the next head. Its id stays unused, so nothing is pending. But 0.8.0 failed it, so a caller that sends no dates has to change. Sent with its date, it ends in one head or the other.

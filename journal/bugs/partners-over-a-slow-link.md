@@ -14,7 +14,16 @@ At 3 Mbit/s, a standby never handed over a whole batch of 10,000, nor the single
 
 **Test.** `a_standby_takes_over_for_a_batch_that_does_not_get_through_to_its_partner`.
 
-**Still open.** Another model tester found that a batch can get through while its longer reply does not. At 5 Mbit/s, with 5,000 withdrawals, the two then swap roles every 19 s while enough of it is pending. No payment was wrong. The fix stays, as the stall was worse, and no other has been tried. `a_batch_that_the_partner_is_paying_is_not_sent_in_vain_although_the_reply_is_lost` is expected to fail.
+**A lost reply.** Another model tester found that a batch can get through while its longer reply does not. At 5 Mbit/s, with 5,000 withdrawals, the two then swap roles every 19 s while enough of it is pending. No payment was wrong.
+
+Since 0.10.0, a standby that got no reply first asks for the batch's first pending id, which takes a few hundred bytes. While the partner has that id, the batch is neither sent again nor counted as refused. `a_standby_leaves_its_partner_a_batch_whose_reply_is_lost` tests it.
+
+| Option | Verdict |
+|---|---|
+| Start the 10 s again whenever the book shows one of its ids ended | Withdrawals end in bursts, which can be further apart. The batch would also go on filling the link. |
+| Take the batch for handed over once one id has ended | The standby's own last links can end one, and nobody would then pay the rest. |
+| Go by the reply's status line | That can be lost too. |
+| Ask for a short reply | A partner of 0.9.0 would refuse the parameter. |
 
 ## The list of sub-accounts
 

@@ -103,9 +103,12 @@ pub struct TokenChange {
 }
 
 impl TokenChange {
-    pub fn now(address: Address) -> Self {
-        let random = rand::random::<u64>() >> (u64::BITS - SeriesId::RANDOM_BITS);
-        Self { address, number: Time::now().0 << SeriesId::RANDOM_BITS | random }
+    /// See [`Wallet::begin_change`].
+    pub fn begin(wallet: &mut Wallet, address: Address) -> Self {
+        Self {
+            address,
+            number: wallet.begin_change(&address, Time::now().0, rand::random()).number,
+        }
     }
 
     pub fn time_ms(self) -> u64 {
@@ -347,10 +350,20 @@ mod tests {
         let (own, partner) = (read(here.path()).0, read(there.path()).0);
         let customer = Address::owner_only(SecretKey::generate().public()).sub_account(7);
         let [old, new] = [(); 2].map(|()| Token::generate().id());
-        own.set_token(TokenChange::now(customer), 1, Some((old, Scope::Pay))).unwrap();
+        own.set_token(
+            TokenChange { address: customer, number: rand::random() },
+            1,
+            Some((old, Scope::Pay)),
+        )
+        .unwrap();
         partner.join(own.changes(0).0).unwrap();
         let before = std::fs::read(here.path().join(FILE)).unwrap().len();
-        own.set_token(TokenChange::now(customer), 2, Some((new, Scope::Read))).unwrap();
+        own.set_token(
+            TokenChange { address: customer, number: rand::random() },
+            2,
+            Some((new, Scope::Read)),
+        )
+        .unwrap();
         let after = std::fs::read(here.path().join(FILE)).unwrap().len();
         own.open(customer.account(), &[7, 8]).unwrap();
         own.join(partner.changes(0).0).unwrap();
@@ -384,7 +397,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (list, token) = (read(folder.path()).0, Token::generate().id());
         let customer = Address::owner_only(SecretKey::generate().public()).sub_account(7);
-        list.set_token(TokenChange::now(customer), 1, Some((token, Scope::Pay))).unwrap();
+        list.set_token(
+            TokenChange { address: customer, number: rand::random() },
+            1,
+            Some((token, Scope::Pay)),
+        )
+        .unwrap();
         let mut read_only = std::fs::File::open(folder.path().join(FILE)).unwrap();
         for _ in 0..2 {
             std::mem::swap(list.log.lock().unwrap().file(), &mut read_only);

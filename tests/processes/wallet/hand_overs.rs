@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use headwater_format::{Address, Output};
+use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -200,16 +201,20 @@ async fn a_standby_takes_over_for_an_order_whose_accounts_key_its_partner_lacks(
 
 /// Stands before a wallet like a slow link: it lets no batch through, and takes 4 s for a list of
 /// sub-accounts. All else passes.
-async fn narrow_gateway(wallet: &Service) -> String {
+async fn narrow_gateway(wallet: &Service, carries_batches: bool) -> String {
     let wallet = wallet.url.lock().unwrap().clone();
     let http = headwater_http::client_builder(&wallet, None).unwrap().build().unwrap();
     let relay = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
-        if uri.path() == "/v1/batches" {
+        let is_batch = uri.path() == "/v1/batches";
+        if is_batch && !carries_batches {
             return (StatusCode::GATEWAY_TIMEOUT, Bytes::new());
         }
         let request = http.request(method, format!("{wallet}{uri}")).headers(headers).body(body);
         let reply = request.send().await.unwrap();
         let (status, body) = (reply.status(), reply.bytes().await.unwrap());
+        if is_batch {
+            return (StatusCode::GATEWAY_TIMEOUT, Bytes::new());
+        }
         if String::from_utf8_lossy(&body).contains(r#""subs":"#) {
             tokio::time::sleep(Duration::from_secs(4)).await;
         }
@@ -221,34 +226,53 @@ async fn narrow_gateway(wallet: &Service) -> String {
     url
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_standby_takes_over_for_a_batch_that_does_not_get_through_to_its_partner() {
-    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
-    let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, &url));
+/// It is stopped, with the ids "bonus" and "wage" pending. Their `created_at` is so far ahead.
+async fn stopped_with_a_batch(firm: &Firm, url: &str, ahead_ms: u64) -> Service {
+    let (node, mut config) = (Liar::start(&firm.net).await, beside(&firm.config, url));
     config["members"].as_array_mut().unwrap().pop();
     config["members"][0]["url"] = json!(node.url);
     config["members"][0]["own"] = json!(true);
     let first = firm.serve("first", &config, init).await;
     first.status_when(|it| it["role"] == "paying").await;
     node.tell(Lie::DropsTransfers);
-    let batch =
-        json!({ "whole": true, "payments": [first.order("bonus", 5), first.order("wage", 5)] });
+    let mut orders = ["bonus", "wage"].map(|id| first.order(id, 5));
+    orders.iter_mut().for_each(|it| it["created_at"] = json!(Time(Time::now().0 + ahead_ms)));
+    let batch = json!({ "whole": true, "payments": orders });
     first
         .until(Method::POST, "/v1/batches?wait_ms=0", &batch, |it| it["payments"].is_array())
         .await;
     first.process.stop().await.unwrap();
+    first
+}
+
+/// The role of a wallet that has come back with a batch, once that is paid.
+async fn role_after_a_hand_over(carries_batches: bool, ahead_ms: u64) -> Value {
+    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let first = stopped_with_a_batch(&firm, &url, ahead_ms).await;
     let second = firm.serve("second", &firm.config, init).await;
     second.pay("rent", 5).await;
-    target.send_replace(narrow_gateway(&second).await);
+    target.send_replace(narrow_gateway(&second, carries_batches).await);
     first.restart_with(&beside(&firm.config, &url)).await;
     assert_eq!(ending(&first).await["status"], "saved");
+    first.status_when(|_| true).await["role"].take()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_for_a_batch_that_does_not_get_through_to_its_partner() {
+    assert_eq!(role_after_a_hand_over(false, 0).await, "paying");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_leaves_its_partner_a_batch_whose_reply_is_lost() {
+    // The batch stays pending for longer than a refusal may last.
+    assert_eq!(role_after_a_hand_over(true, 22_000).await, "standby");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_standby_copies_a_list_of_sub_accounts_that_is_slow_to_come() {
     let (firm, subs) = (Firm::start(FUNDS).await, json!({ "subs": [7, 8] }));
     firm.until(Method::POST, "/v1/sub-accounts", &subs, |it| it["error"].is_null()).await;
-    let config = beside(&firm.config, &narrow_gateway(&firm).await);
+    let config = beside(&firm.config, &narrow_gateway(&firm, false).await);
     let second = firm.serve("second", &config, init).await;
     second.status_when(|it| it["accounts"]["desk"]["sub_accounts"] == 2).await;
 }

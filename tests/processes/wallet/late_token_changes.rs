@@ -69,7 +69,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 ";
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a wallet whose clock is fast changes no token")]
 async fn a_wallet_whose_clock_is_fast_replaces_a_token() {
     let mut firm = Firm::prepare(FUNDS).await;
     firm.config["members"][0]["own"] = json!(true);
@@ -91,9 +90,7 @@ async fn a_wallet_whose_clock_is_fast_replaces_a_token() {
     for _ in 0..2 {
         let path = "/v1/sub-accounts/7/token";
         let made = wallet.call(Method::POST, path, &scope).await;
-        let token = made["token"]
-            .as_str()
-            .expect("known issue: a wallet whose clock is fast changes no token");
+        let token = made["token"].as_str().unwrap_or_else(|| panic!("{made}"));
         reads.push(http(&url).get(format!("{url}/v1/balances")).bearer_auth(token));
     }
     assert_eq!(verdict(&reads[0]).await, StatusCode::UNAUTHORIZED);

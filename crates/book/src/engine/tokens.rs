@@ -4,6 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use headwater_format::Address;
+use headwater_mutants::mutant;
+
 use super::Engine;
 use crate::flights::Purpose;
 use crate::*;
@@ -17,6 +20,8 @@ pub struct Tokens {
     changes: BTreeSet<(Series, IdHash)>,
     /// Orders whose token may have been replaced since they were last checked.
     unchecked: BTreeSet<IdHash>,
+    /// The changes whose requests are under way, pending or not.
+    begun: BTreeSet<(Series, IdHash)>,
     abandoned: BTreeSet<IdHash>,
     /// Changes that are to replace none from after that snapshot.
     limits: BTreeMap<IdHash, (SeriesId, u64)>,
@@ -25,6 +30,11 @@ pub struct Tokens {
 
 fn within(all: &BTreeSet<(Series, IdHash)>, series: Series) -> impl Iterator<Item = IdHash> {
     all.range((series, IdHash([0; 16]))..=(series, IdHash([u8::MAX; 16]))).map(|entry| entry.1)
+}
+
+/// Of a change, by its id's hash.
+fn time_in(key: IdHash) -> u64 {
+    u64::from_be_bytes(*key.0.last_chunk().expect("a hash is longer")) >> SeriesId::RANDOM_BITS
 }
 
 impl Tokens {
@@ -81,8 +91,32 @@ impl<R: Rows> Engine<R> {
         self.preparation.has_probed
     }
 
+    /// The id for a change of that sub-account's token, until [`Self::abandon`].
+    ///
+    /// Its link waits until the head's clock has reached its time, so a clock that is ahead must not give
+    /// that. Times order only links of one snapshot, and those are all one wallet's: any other signs
+    /// behind a link only once that is saved.
+    pub fn begin_change(&mut self, address: &Address, wall_ms: u64, random: u64) -> SeriesId {
+        let known_ms = self.clock.time_ms().max(self.memory.earlier_settled_ms);
+        let past_ms = known_ms.max(self.gone_until_ms().unwrap_or(0));
+        let time_ms = match self.knows_all() && !mutant("wallet-dates-tokens-by-its-clock") {
+            true => wall_ms.min(past_ms.saturating_add(1)),
+            false => wall_ms,
+        };
+        let Tokens { begun, changes, .. } = &mut self.tokens;
+        let series = SeriesId::new(address, 0).key_prefix();
+        let earlier = within(begun, series).chain(within(changes, series));
+        let earlier = earlier.filter(|_| !mutant("wallet-gives-two-tokens-one-time"));
+        let time_ms = earlier.map(|it| time_in(it) + 1).fold(time_ms, u64::max);
+        let random = random >> (u64::BITS - SeriesId::RANDOM_BITS);
+        let change = SeriesId::new(address, time_ms << SeriesId::RANDOM_BITS | random);
+        begun.insert((series, change.key()));
+        change
+    }
+
     /// Its caller has gone, and may since have asked another wallet for a token that this would replace.
     pub fn abandon(&mut self, change: SeriesId) {
+        self.tokens.begun.remove(&(change.key_prefix(), change.key()));
         self.tokens.abandoned.insert(change.key());
         self.tokens.limits.remove(&change.key());
     }

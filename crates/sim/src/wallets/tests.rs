@@ -18,6 +18,7 @@ mod senders;
 mod settlements;
 mod stops;
 mod thieves;
+mod tokens;
 mod turns;
 mod wholes;
 
