@@ -578,7 +578,7 @@ components:
         earlier_head: { $ref: "#/components/schemas/Hash", description: "If it ended in an earlier head: that one, to which `transfer`, `snapshot` and `payout` belong." }
         sub: { $ref: "#/components/schemas/Sub", description: If `from` is a sub-account. }
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of, or whose ending only its `created_at` could confirm." }
-        other_payments: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Up to 8 transfers by which another holder of the keys has paid under this id, besides its ending. Look at them before you pay again." }
+        other_payments: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Up to 8 transfers by which another holder of the keys has paid under this id, besides its ending. If it is `stopped`, one may be your own. Look at them before you pay again." }
         status:
           description: A `stopped` id is not paid from now on, but the wallet cannot tell whether it was paid before, mostly because history is gone.
           enum: [pending, saved, cancelled, failed, stopped]

@@ -19,7 +19,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Check | What it can hide |
 |---|---|
-| The wallets' simulator allows `saved` for a thief's copy behind a gap or in a stranger's book, an `Undated` refusal beside such a copy, and `stopped` at a wallet that lacks a sweep. It runs no signatures, manifests or caches. | Wrong endings. |
+| The wallets' simulator allows `stopped` at a wallet that lacks a sweep or an adoption, or holds an older payment of an account that it does not list. It runs no signatures, manifests or caches. | Wrong endings. |
 | A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
 | The simulator changes no group's members. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
