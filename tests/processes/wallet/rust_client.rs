@@ -94,6 +94,7 @@ async fn it_opens_a_sub_account_and_reads_it_with_its_own_token() {
     let lines = lines.iter().map(|it| (it.kind, it.amount, it.balance));
     assert!(lines.eq([(LineKind::Received, 40, Some(40)), (LineKind::Paid, 15, Some(25))]));
     assert_eq!(wallet.sub_account(None, 7).await.unwrap().available, Some(25));
+    assert_eq!(wallet.status().await.unwrap().role, "paying");
     assert_eq!(wallet.revoke_token(None, 7).await.unwrap().token_scope, None);
     assert_eq!(code(anns.report(&rent).await), Some(ErrorCode::Unauthorized));
 }

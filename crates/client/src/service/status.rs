@@ -28,6 +28,8 @@ pub struct WalletStatus {
     pub cancelled: u64,
     pub failed: u64,
     pub waiting: Option<u64>,
+    pub oldest_pending_ms: Option<u64>,
+    pub waits: Option<Waits>,
     pub conflicts: u64,
     pub merges: u64,
     pub history_gone_until: Option<String>,
@@ -53,9 +55,26 @@ pub struct AccountStatus {
     pub queued: u64,
     pub journal: String,
     pub webhook_cursor: Option<String>,
+    pub feed_lag_ms: Option<u64>,
+    pub webhook_lag_ms: Option<u64>,
+    pub webhook_batch_size: Option<u64>,
     pub sub_accounts_cursor: Option<String>,
     #[serde(default)]
     pub former_cursors: BTreeMap<String, String>,
     #[serde(default)]
     pub unlisted_formers: Vec<Address>,
+}
+
+/// From an order's arrival to its ending.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Waits {
+    pub count: u64,
+    pub sum_ms: u64,
+    pub buckets: Vec<WaitBucket>,
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct WaitBucket {
+    pub up_to_ms: u64,
+    pub count: u64,
 }
