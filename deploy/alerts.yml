@@ -71,7 +71,7 @@ groups:
           summary: The member has stopped signing. Its status says why.
 
       - alert: HeadwaterClosing
-        expr: headwater_condition{condition="closing"} == 1
+        expr: headwater_condition{condition="closing"} == 1 unless ignoring (condition) headwater_released == 1
         labels: { severity: page }
         annotations:
           summary: The head is closing. Keep the member or its watchtower running until it settles.
@@ -161,6 +161,26 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: One save in a hundred takes over {{ $value | humanizeDuration }}.
+
+      - alert: HeadwaterSlow
+        expr: avg_over_time(headwater_slow[2m]) > 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Rounds or reads keep taking longer than the members' distance explains. The status says who is slow.
+
+      - alert: HeadwaterSlowMember
+        expr: avg_over_time(headwater_slow_member[2m]) * ignoring (name) group_left (name) headwater_member_name > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} slows the head."
+
+      - alert: HeadwaterTakesNoTransfers
+        expr: headwater_refusing == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: The member takes no transfers during its amendment. Its clients must use another.
 
       - alert: HeadwaterRefusing
         expr: sum without (outcome) (rate(headwater_answers_total{outcome="refused"}[5m])) / sum without (outcome) (rate(headwater_answers_total[5m])) > 0.05

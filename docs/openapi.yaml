@@ -514,6 +514,16 @@ paths:
           description: The status
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/last-hour:
+    get:
+      operationId: lastHour
+      summary: Get the rate and the waits that this node has noted in the last hour
+      x-scope: read
+      responses:
+        "200":
+          description: The points since then, or since the node started
+          content: { application/json: { schema: { $ref: "#/components/schemas/LastHour" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/manifest:
     get:
       operationId: manifest
@@ -681,7 +691,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Check that the head is saving
+      summary: Check that this member would save a transfer now
       security: []
       responses:
         "200":
@@ -1442,6 +1452,23 @@ components:
               member: { $ref: "#/components/schemas/Count" }
               last_percent: { $ref: "#/components/schemas/Count" }
               by_us: { $ref: "#/components/schemas/Count", description: "How long after all other signatures its own came in those rounds, on average." }
+        slowness:
+          description: Set while rounds or reads keep taking longer than the members' distance explains.
+          type: [object, "null"]
+          required: [members, delay_us, first_ago_us, last_ago_us]
+          properties:
+            members: { type: array, items: { $ref: "#/components/schemas/Count" }, description: Those that cause it. Empty if none stands out. }
+            delay_us: { $ref: "#/components/schemas/Count", description: "How long the slow rounds and answers have taken, on average." }
+            first_ago_us: { $ref: "#/components/schemas/Count", description: Since the first of them began. }
+            last_ago_us: { $ref: "#/components/schemas/Count", description: Since the last of them ended. }
+        round_us:
+          description: From this member's seal until the round is saved, on average over the last 5 to 10 s.
+          oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }]
+        spells:
+          description: The last 20 times in the last hour when the head was slow or stalled, the newest first.
+          type: array
+          items: { $ref: "#/components/schemas/Spell" }
+        awaited_release: { type: [string, "null"], description: "A later release that other nodes say they have staged, and that this one lacks." }
         stall_ms: { $ref: "#/components/schemas/Count" }
         signed: { $ref: "#/components/schemas/Count" }
         certified: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
@@ -1554,6 +1581,12 @@ components:
           type: object
           required: [tone, headline, sentences, countdown]
           properties:
+            situation:
+              description: What the headline begins with.
+              enum: [saving, slow, refusing, held_up, out_of_reach, stalled, opening, recovering, stopped, halted, closing, paid_out, settled, joining, leaving, left]
+            awaited: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The members that the headline names. }
+            wait_ms: { type: [number, "null"], description: "A read's wait and a transfer's together. With no callers, that of the head's rounds. In a stall, its length." }
+            spells: { type: array, items: { type: string }, description: A sentence for each of the status's `spells`. }
             tone: { enum: [bad, warn, good, plain] }
             headline: { type: string }
             sentences: { type: array, items: { type: string } }
@@ -1621,13 +1654,41 @@ components:
         is_close_stale: { type: boolean, description: "This member has a better certificate than that one." }
         paid_height: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
     Recent:
-      description: This member's own clients' transfers, over the last 5 to 10 seconds.
+      description: This node's own clients' transfers and reads, over the last 5 to 10 seconds.
       type: object
       required: [saved_per_s, p50_ms, p99_ms]
       properties:
         saved_per_s: { type: number }
         p50_ms: { type: [number, "null"] }
         p99_ms: { type: [number, "null"] }
+        read_p50_ms: { type: [number, "null"], description: Of reads that must be confirmed. Each counts for the time since the one before. }
+        read_p99_ms: { type: [number, "null"] }
+    LastHour:
+      type: object
+      required: [step_ms, points, spells]
+      properties:
+        step_ms: { $ref: "#/components/schemas/Count", description: "Between two points, unless the node could not take one." }
+        points:
+          description: The status's figures at each time, the oldest first.
+          type: array
+          items:
+            type: object
+            required: [ago_ms, saved_per_s, wait_ms, p99_ms]
+            properties:
+              ago_ms: { $ref: "#/components/schemas/Count" }
+              saved_per_s: { type: number }
+              wait_ms: { type: [number, "null"] }
+              p99_ms: { type: [number, "null"], description: "A read's and a transfer's together." }
+        spells: { type: array, items: { $ref: "#/components/schemas/Spell" }, description: The newest first. }
+    Spell:
+      type: object
+      required: [hold_up, members, began_ago_ms, ended_ago_ms, wait_ms]
+      properties:
+        hold_up: { enum: [slow, stalled] }
+        members: { type: array, items: { type: string }, description: "Those that were waited for, by name." }
+        began_ago_ms: { $ref: "#/components/schemas/Count" }
+        ended_ago_ms: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        wait_ms: { type: number, description: The longest that was noted. }
     HistoryStatus:
       type: object
       required:

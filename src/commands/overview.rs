@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use axum::extract::{Path, State};
 use axum::{Json, Router, routing::get};
 use futures_util::future::join_all;
-use headwater_client::api::{ApiError, ErrorCode, SummarizedStatus};
+use headwater_client::api::{ApiError, ErrorCode, LastHour, SummarizedStatus};
 use headwater_http::problem::{self, Problem};
 use headwater_http::{Scope, Server};
 use serde::Serialize;
@@ -20,7 +20,8 @@ use crate::output::Output;
 
 const POLL_GAP: Duration = Duration::from_secs(2);
 
-type Newest = Arc<[watch::Receiver<News>]>;
+type Followed = (Arc<Head>, watch::Receiver<News>);
+type Newest = Arc<[Followed]>;
 
 /// Show all the heads that you list, the worst first: in a table, or on a page.
 #[derive(clap::Args)]
@@ -52,7 +53,10 @@ async fn serve(list: HeadList, args: &Args, out: Output) -> Result<()> {
     server.reload_tokens_from(&args.file)?;
     // Each head is asked by a task of its own, so that a silent one delays no other.
     let newest: Newest = join_all(list.heads.into_iter().map(follow)).await.into();
-    let data = Router::new().route("/v1/heads", get(rows)).route("/v1/heads/{place}", get(details));
+    let data = Router::new()
+        .route("/v1/heads", get(rows))
+        .route("/v1/heads/{place}", get(details))
+        .route("/v1/heads/{place}/last-hour", get(last_hour));
     let data = server.access().guard(Scope::Read, data.with_state(newest));
     let router = problem::with_fallbacks(headwater_server::overview_page().merge(data));
     let url = server.url();
@@ -62,7 +66,7 @@ async fn serve(list: HeadList, args: &Args, out: Output) -> Result<()> {
 }
 
 async fn rows(State(newest): State<Newest>) -> Json<Vec<row::Row>> {
-    Json(row::worst_first(newest.iter().map(watch::Receiver::borrow)))
+    Json(row::worst_first(newest.iter().map(|(_, news)| news.borrow())))
 }
 
 #[derive(Serialize)]
@@ -76,21 +80,34 @@ async fn details(
     State(newest): State<Newest>,
     Path(place): Path<String>,
 ) -> Result<Json<Details>, Problem> {
-    let head = place.parse().ok().and_then(|place: usize| newest.get(place));
-    let news = head.ok_or_else(|| Problem::new(ErrorCode::NotFound, "no such head is listed"))?;
-    let News { name, status } = &*news.borrow();
+    let News { name, status } = &*listed_at(&newest, &place)?.1.borrow();
     let named = |error: &_| ApiError { message: format!("{name}: {error}"), ..Clone::clone(error) };
     let status = status.as_ref().map_err(|error| Problem(named(error)))?.clone().into();
     Ok(Json(Details { listed_as: name.clone(), status }))
 }
 
-async fn follow(head: Head) -> watch::Receiver<News> {
+/// It is asked for only while someone looks at that head's page.
+async fn last_hour(
+    State(newest): State<Newest>,
+    Path(place): Path<String>,
+) -> Result<Json<LastHour>, Problem> {
+    listed_at(&newest, &place)?.0.last_hour().await.map(Json).map_err(Problem)
+}
+
+fn listed_at<'a>(newest: &'a Newest, place: &str) -> Result<&'a Followed, Problem> {
+    let head = place.parse().ok().and_then(|place: usize| newest.get(place));
+    head.ok_or_else(|| Problem::new(ErrorCode::NotFound, "no such head is listed"))
+}
+
+async fn follow(head: Head) -> Followed {
     let (newest, receiver) = watch::channel(head.ask().await);
+    let head = Arc::new(head);
+    let followed = (head.clone(), receiver);
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(POLL_GAP).await;
             newest.send_replace(head.ask().await);
         }
     });
-    receiver
+    followed
 }

@@ -2,8 +2,8 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use headwater_client::api::{
-    AssetStatus, Condition, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus,
-    NodeStatus, PeerReport, Recent, Status, Tone, blocks_and_time, duration,
+    AssetStatus, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, Membership,
+    NodeStatus, PeerReport, Recent, Situation, Status, Tone, blocks_and_time, duration, wait,
 };
 use headwater_files::fingerprint;
 use headwater_format::Sum;
@@ -35,8 +35,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn rows(node: &NodeStatus) -> Vec<Row> {
     let NodeStatus { member: status, recent, disk, history, .. } = node;
     let (member, members) = (node.name_of(status.member), status.members);
+    let place = match status.membership {
+        Membership::Left => "a former member".to_owned(),
+        _ => format!("{member}, one of {members}"),
+    };
     let mut rows = vec![
-        ("head", format!("{} ({member}, one of {members})", fingerprint(status.head))),
+        ("head", format!("{} ({place})", fingerprint(status.head))),
         ("condition", condition(node)),
     ];
     rows.extend(node.who_closed().into_iter().map(|sentence| ("", sentence)));
@@ -45,9 +49,8 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     rows.extend(alarms.map(|it| ("ALARM", format!("{}. {}", it.brief, it.advice))));
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
     rows.extend(status.why_no_close().map(|why| ("no close", why)));
-    // Under load some member is always a moment behind.
-    if status.condition != Condition::Saving {
-        rows.extend(list(&status.waiting_for, node).map(|members| ("waiting for", members)));
+    rows.extend(list(node.awaited(), node).map(|members| ("waiting for", members)));
+    if !node.is_moving() {
         rows.extend(status.owed.iter().map(|debt| ("", owes(debt, node))));
         rows.extend(
             status.peer_reports.iter().map(|report| ("peer says", peer_report(report, node))),
@@ -57,6 +60,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     rows.extend(list(&status.unreachable, node).map(|members| ("no link to", members)));
     rows.extend(node.amendment_in_words().map(|text| ("amendment", text)));
     rows.extend(node.upgrade_in_words().map(|text| ("upgrade", text)));
+    rows.extend(node.upgrade_advice().map(|text| ("upgrade", text)));
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
     }
@@ -69,10 +73,17 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         return rows;
     }
     rows.push(("history", extent(*history_from, history)));
-    rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
-    rows.extend(node.who_is_last().map(|sentence| ("slowest", sentence)));
-    rows.extend(room_rows(node));
-    rows.extend(status.ledger.iter().flat_map(|ledger| money_rows(status, ledger)));
+    if node.situation() == Situation::Left {
+        rows.extend(status.ledger.iter().map(|it| ("fuel", format!("{} left", it.fuel))));
+    } else {
+        rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
+        rows.extend(node.wait_ms().map(|ms| ("wait", format!("{}{}", wait(ms), wait_parts(node)))));
+        let last = node.who_is_last().filter(|_| !node.situation().is_slow());
+        rows.extend(last.map(|sentence| ("slowest", sentence)));
+        rows.extend(node.spells.iter().map(|spell| ("last hour", spell.in_words())));
+        rows.extend(room_rows(node));
+        rows.extend(status.ledger.iter().flat_map(|ledger| money_rows(status, ledger)));
+    }
     rows.extend(disk.map(|disk| {
         let (free, size) = (disk.free_bytes as f64 / GIB, disk.total_bytes as f64 / GIB);
         let full = history.days_until_full.map(|days| format!(", full in {days:.1} days"));
@@ -97,23 +108,26 @@ fn payout(status: &Status) -> Row {
 }
 
 fn condition(node: &NodeStatus) -> String {
-    let status = &node.member;
-    if let Some((_, state, meaning)) = node.outsiders_state() {
-        return format!("{}. {meaning}", state.to_lowercase());
-    }
-    match status.condition {
-        _ if node.is_stopped() => "STOPPED: nothing is saved".into(),
-        Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),
-        Condition::Opening => "opening: waiting for the main ledger".into(),
-        Condition::Saving => "saving".into(),
-        Condition::Stalled if status.stall_ms < 1000 => "STALLED: a transfer would wait".into(),
-        Condition::Stalled => format!("STALLED for {}", duration(status.stall_ms)),
-        Condition::Halted => {
+    let (status, situation) = (&node.member, node.situation());
+    match situation {
+        Situation::Joining | Situation::Leaving | Situation::Left => {
+            format!("{}. {}", situation.title().to_lowercase(), node.meaning())
+        }
+        Situation::Slow | Situation::SlowAndStalled | Situation::Refusing => {
+            format!("{}. {}", situation.title().to_uppercase(), node.meaning())
+        }
+        Situation::Stopped => "STOPPED: nothing is saved".into(),
+        Situation::Recovering => "recovering: it must hear from every peer, and catch up".into(),
+        Situation::Opening => "opening: waiting for the main ledger".into(),
+        Situation::Saving => "saving".into(),
+        Situation::HeldUp | Situation::OutOfReach => "STALLED: a transfer would wait".into(),
+        Situation::Stalled => format!("STALLED for {}", duration(status.stall_ms)),
+        Situation::Halted => {
             format!("HALTED: {}", status.halted.as_deref().unwrap_or("see its log"))
         }
-        Condition::Closing if node.has_paid() => "paid out: the node has yet to settle".into(),
-        Condition::Closing => "closing".into(),
-        Condition::Settled => "settled: the head has ended".into(),
+        Situation::PaidOut => "paid out: the node has yet to settle".into(),
+        Situation::Closing => "closing".into(),
+        Situation::Settled => "settled: the head has ended".into(),
     }
 }
 
@@ -164,8 +178,23 @@ fn extent(first: u64, history: &HistoryStatus) -> String {
 }
 
 fn traffic(recent: &Recent) -> String {
-    let Some((p50, p99)) = recent.p50_ms.zip(recent.p99_ms) else { return "idle".into() };
-    format!("{:.1} saved/s, p50 {p50:.1} ms, p99 {p99:.1} ms", recent.saved_per_s)
+    recent.p50_ms.map_or("idle".into(), |_| format!("{:.1} saved/s", recent.saved_per_s))
+}
+
+fn wait_parts(node: &NodeStatus) -> String {
+    if node.situation() == Situation::Stalled {
+        return " so far".into();
+    }
+    let recent = &node.recent;
+    let part = |name, p50_ms: Option<f64>, p99_ms: Option<f64>| {
+        Some(format!("{name} {} (p99 {})", wait(p50_ms?), wait(p99_ms?)))
+    };
+    let reads = part("a read", recent.read_p50_ms, recent.read_p99_ms);
+    let parts = reads.into_iter().chain(part("a transfer", recent.p50_ms, recent.p99_ms));
+    match Vec::from_iter(parts).join(", and ") {
+        parts if parts.is_empty() => " in the head, as this node has had no callers".into(),
+        parts => format!(": {parts}"),
+    }
 }
 
 fn room_rows(node: &NodeStatus) -> Vec<Row> {
@@ -199,8 +228,8 @@ fn ledger_rows(node: &NodeStatus, ledger: &LedgerStatus) -> Vec<Row> {
     let (lag, blocks) = (duration(ledger.lag_ms), |count| blocks_and_time(count, ledger.block_ms));
     let mut rows =
         vec![("ledger", format!("height {height}, final {final_height}, as of {lag} ago"))];
-    rows.extend(ledger.window_blocks_left.map(|left| ("window", format!("{} left", blocks(left)))));
-    rows.extend(node.member.soonest_close().map(|(member, left)| {
+    rows.extend(node.window_blocks_left().map(|left| ("window", format!("{} left", blocks(left)))));
+    rows.extend(node.soonest_close().map(|(member, left)| {
         let unless = match member == node.member.member {
             true => "you run `headwater close --postpone`".to_owned(),
             false => format!("{} postpones its own close", node.name_of(member)),

@@ -145,6 +145,13 @@ for (const [name, samples, alerts] of [
   ["a filling disk", { headwater_disk_full_in_days: 3 }, ["DiskFilling"]],
   ["a hole in history", { headwater_history_missing_snapshots: 9 }, ["HistoryIncomplete"]],
   ["a failing store", { headwater_history_troubles: 1 }, ["HistoryFailing"]],
+  [
+    "a slow member",
+    { headwater_slow: 1, 'headwater_slow_member{member="2"}': 1 },
+    ["Slow", "SlowMember"],
+  ],
+  ["a member that replaces its key", { headwater_refusing: 1 }, ["TakesNoTransfers"]],
+  ["a close after leaving", { ...condition("closing"), headwater_released: 1 }, []],
   ["slow saves", Object.fromEntries(slowBuckets), ["SlowSaves"]],
   ["refusals", { 'headwater_answers_total{outcome="refused"}': "0+60" }, ["Refusing"]],
 ]) {

@@ -5,8 +5,9 @@ import { once } from "node:events";
 import { mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 
-import { open, sees } from "./browser.js";
-import { inFolder, read, startHead, test, textOf } from "./heads.js";
+import { PHONE, looksWhole, open, sees } from "./browser.js";
+import { inFolder, isUp, read, startHead, test, textOf } from "./heads.js";
+import { scrape } from "./promtool.js";
 
 /** Gives the command that approves it. */
 async function propose({ me, headwater }, file, ...changes) {
@@ -39,6 +40,7 @@ test("a firm that has left blames nobody, and sees what it owned", async (contex
   await sees(all, "tbody tr", "an amendment waits for this member");
   await headwater(...approve, "--most-owned", "50");
   await until(isAmended(members[1]));
+  for (const amount of ["1", "2", "3"]) await as(members[1])("pay", members[2].address, amount);
 
   const showsThatItHasLeft = async () => {
     await page.reload();
@@ -51,9 +53,20 @@ test("a firm that has left blames nobody, and sees what it owned", async (contex
     const untruths =
       /owes? |awaited|waiting for|no link|not heard|step \d|Keep this|fill(ed|ing) in/i;
     assert.doesNotMatch(text + (await textOf(page, "#verdict")), untruths);
+    const { exit_snapshot: last } = await read(me, "status");
+    const all_text = text + (await textOf(page, "body"));
+    const numbers = [...all_text.matchAll(/snapshot +(\d+)|(\d+) signed/gi)].map(
+      (it) => +(it[1] ?? it[2]),
+    );
+    assert.equal(Math.max(...numbers), last);
+    assert.equal(+(await scrape(me, /released 1/)).headwater_signed_snapshot, last);
+    assert.doesNotMatch(all_text, /member \d|one of|later one|window|in transit|entries/i);
+    await looksWhole(page, "left");
   };
   await showsThatItHasLeft();
   await as(members[1])("close", "--yes");
+  await until(async () => (await read(me, "status")).ledger.closed_on);
+  await showsThatItHasLeft();
   await until(async () => {
     await head.control("mine", "10");
     return (await read(members[1], "status")).condition === "settled";
@@ -62,6 +75,30 @@ test("a firm that has left blames nobody, and sees what it owned", async (contex
   await showsThatItHasLeft();
   await head.restart();
   await showsThatItHasLeft();
+});
+
+test("a member that refuses transfers is never shown as saving", async (context) => {
+  const head = await startHead(context, 3, "--block-ms", "500");
+  const { me, members, headwater, as } = head;
+  const [page, all] = [await open(context, me.status_page, PHONE), await head.overview()];
+  await headwater("pay", members[1].address, "1000000");
+  const approve = await propose(head, inFolder(me, "next.json"), "--leave", "0");
+  await headwater(...approve);
+  await sees(page, "#headline", /^Refusing transfers/);
+  await sees(page, "#verdict[data-tone=warn]", "Its clients must use another member");
+  await sees(all, "tr[data-tone=warn]", /refusing transfers[^]*must use another member/);
+  assert.match(await headwater("status"), /condition +REFUSING TRANSFERS/);
+  await scrape(me, /^headwater_ready 0[^]*^headwater_refusing 1/m);
+  assert.equal(await isUp(me, "readyz"), false);
+  await looksWhole(page, "refusing");
+
+  for (const stayer of members.slice(1)) await as(stayer)(...approve);
+  await head.until(async () => {
+    const { situation } = (await read(me, "status")).summary;
+    assert.doesNotMatch(situation, /saving|slow/);
+    assert.equal(await isUp(me, "readyz"), false);
+    return situation === "left";
+  });
 });
 
 test("a joiner is shown its own amendment, and not the one before", async (context) => {

@@ -98,5 +98,5 @@ export async function looksWhole(page, name) {
   const overflows = (all) => all.map((one) => one.scrollWidth - one.clientWidth).filter(Boolean);
   assert.deepEqual(await page.locator("html, #heads").evaluateAll(overflows), []);
   const folder = process.env.SCREENSHOTS;
-  if (folder) await page.screenshot({ path: `${folder}/${name}.png` });
+  if (folder) await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
 }

@@ -69,11 +69,11 @@ test("the big figures count every asset", async (context) => {
   const { me, headwater, control } = await startHead(context, 2, "--asset", "EUR:2");
   await control("set", "--block-ms", "3600000");
   const page = await open(context, me.status_page, PHONE);
-  await sees(page, "#exit p", /^1,000,000 and [\d,]+\.00 EUR$/);
+  await sees(page, "#exit p", /^1,000,000 COIN\n[\d,]+\.00 EUR$/);
   await headwater("withdraw", "5000.50", "--asset", "EUR", "--no-wait");
   await sees(page, "#transit p", /^5,000\.50 EUR$/);
   await headwater("withdraw", "1000000", "--no-wait");
-  await sees(page, "#transit p", /^1,000,000 and 5,000\.50 EUR$/);
+  await sees(page, "#transit p", /^1,000,000 COIN\n5,000\.50 EUR$/);
   await sees(page, "#exit p", /^[\d,]+\.50 EUR$/);
   await looksWhole(page, "assets");
 });

@@ -96,7 +96,7 @@ test("the command prints the same, and names a mistake in the list", async (cont
   assert.equal(lines.length, HEADS + 1);
   assert.match(
     lines[1],
-    /Pool<\/b> +stalled +member 1 +\d{1,3}(,\d{3})+ +(\d+ GiB|.*its figures are old)/,
+    /Pool<\/b> +stalled +member 1 +([\d.]+ m?s +)?\d{1,3}(,\d{3})+ +(\d+ GiB|.*its figures are old)/,
   );
   assert.doesNotMatch(lines.join("\n"), /history is failing/);
   const mistaken = [pools[0], ["Lost", { ...sound, token_file: "none" }]];

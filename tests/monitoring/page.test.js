@@ -55,7 +55,7 @@ test("devnet's link shows a saving head, as `headwater status` does", async (con
   assert.equal(page.url(), `${me.url}/`);
   await headwater("pay", payee.address, "250");
   await sees(page, "#exit p", "999,750");
-  await sees(page, "#latency p", /\d ms/);
+  await sees(page, "#wait p", /\d ms/);
   await sees(page, "#rate p", /^(?!0\/s)/);
   await sees(page, "#fuel", "Enough for a dispute");
   await sees(page, "#disk p", /\d GiB/);
@@ -82,6 +82,12 @@ test("without a token it asks for one, and can forget it", async (context) => {
   await sees(page, "#sign-in-error", "one word");
   await enter(me.token);
   await sees(page, "#headline", "Saving");
+  await page.locator("#wait-plot text").first().waitFor();
+  const blank = await (await open(context, me.url)).locator("main").innerHTML();
+  await page.getByText("Forget token").click();
+  assert.equal(await page.locator("main").innerHTML(), blank);
+  assert.equal(await page.locator("#identity").textContent(), "");
+  await enter(me.token);
   await page.getByText("Forget token").click();
   await page.reload();
   await sees(page, "form h1", "Enter a token");
@@ -216,6 +222,9 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   await looksWhole(page, "halted-narrow");
   status.names[3] = markup;
   await sees(page, "#headline", `waiting for ${markup} and member 7`);
+  Object.assign(status.ledger, { closes_in_blocks: 179, block_ms: 1000 });
+  await sees(page, "#countdown strong", "(about 2 min 59 s)");
+  await sees(page, "#countdown code", /^headwater close --postpone$/);
   status.ledger.needs_fuel = false;
   await sees(page, "#fuel", "once it is final");
   Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });
@@ -229,7 +238,7 @@ test("the worst status fits a phone, with text as text and amounts exact", async
 const splitAmounts = (page) =>
   page.locator("#cards :is(p, small)").evaluateAll((all) =>
     all.flatMap((element) =>
-      [...element.textContent.matchAll(/\d[\d,]+/g)].flatMap(({ 0: amount, index }) => {
+      [...element.textContent.matchAll(/\d[\d,.]+( [A-Z]+)?/g)].flatMap(({ 0: amount, index }) => {
         const range = element.ownerDocument.createRange();
         range.setStart(element.firstChild, index);
         range.setEnd(element.firstChild, index + amount.length);
@@ -239,6 +248,20 @@ const splitAmounts = (page) =>
       }),
     ),
   );
+
+test("each asset has a line of its own, which never breaks", async (context) => {
+  const head = await startDevnet("--members", "2", "--asset", "EUR:2", "--asset", "BOND:0");
+  context.after(head.stop);
+  const page = await open(context, head.members[0].status_page);
+  await sees(page, "#exit p", "BOND");
+  for (const width of [1100, 700, 320]) {
+    await page.setViewportSize({ width, height: 700 });
+    const text = await page.locator("#exit p").innerText();
+    assert.match(text, /^[\d,]+ COIN\n[\d,]+\.\d\d EUR\n[\d,]+ BOND$/);
+    assert.deepEqual(await splitAmounts(page), []);
+    await looksWhole(page, `assets-${width}`);
+  }
+});
 
 test("a link's token may be percent-encoded", async (context) => {
   const encoded = [...me.token].map((one) => `%${one.charCodeAt(0).toString(16)}`).join("");

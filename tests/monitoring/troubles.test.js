@@ -24,7 +24,7 @@ test("a payment that cannot read names the paused member, as every page does", a
     await sees(page, "#headline", /^Stalled: waiting for eToro$/);
     await sees(page, "#explanation", /\. eToro owes a seal\./);
     await sees(page, "#members li", /^eToro · awaited/);
-    await sees(all, "tr[data-tone=bad]", /stalled\s*eToro\s*closes in/);
+    await sees(all, "tr[data-tone=bad]", /stalled\s*eToro\s*[\d.]+ s\s*closes in/);
     for (const one of others) await sees(one, "#headline", /^Stalled: waiting for member 3$/);
     await looksWhole(page, "waiting-read");
 
@@ -146,7 +146,7 @@ test("a failing history store and low fuel are in the headline and the row", asy
   await headwater("pay", members[1].address, "1");
   await sees(page, "#headline", /^Saving, but history is failing$/);
   await sees(all, "tr[data-tone=bad]", "history is failing");
-  await sees(all, "#headline", "1 needs attention");
+  await sees(all, "#headline", /^Pool: saving, but it needs attention$/);
   await looksWhole(page, "history");
 
   const { fuel } = JSON.parse(await headwater("status", "--json")).ledger;

@@ -80,11 +80,23 @@ const HistoryStatus = z.object({
   are_figures_old: Flag.optional(),
 });
 
+const Spell = z.object({
+  hold_up: Text,
+  members: z.array(Text),
+  began_ago_ms: Count,
+  ended_ago_ms: Count.nullable(),
+  wait_ms: z.number(),
+});
+
 const Summary = z.object({
   tone: Text,
   headline: Text,
   sentences: z.array(Text),
   countdown: z.object({ tone: Text, title: Text, note: Text }).partial().nullable(),
+  situation: Text.optional(),
+  awaited: Members.default([]),
+  wait_ms: z.number().nullish(),
+  spells: z.array(Text).default([]),
 });
 
 // Peers and file systems choose these numbers, and a wild one must not hide the status.
@@ -109,6 +121,11 @@ export const Status = z.object({
   ),
   unreachable: Members,
   lateness: z.array(z.object({ member: Count, last_percent: Count, by_us: Count })).default([]),
+  slowness: z
+    .object({ members: Members, delay_us: Count, first_ago_us: Count, last_ago_us: Count })
+    .nullish(),
+  round_us: Count.nullish(),
+  spells: z.array(Spell).default([]),
   stall_ms: Count,
   signed: Count,
   certified: Count.nullable(),
@@ -134,6 +151,7 @@ export const Status = z.object({
     .object({ release: Text, waiting_for: Members, obstacle: Text.nullable() })
     .partial()
     .nullish(),
+  awaited_release: Text.nullish(),
   amendment: Amendment.nullish(),
   close_held_by: Text.nullish(),
   unheard: z.object({ peers: Members, watchtower: Flag }).nullish(),
@@ -147,6 +165,8 @@ export const Status = z.object({
     saved_per_s: z.number(),
     p50_ms: z.number().nullable(),
     p99_ms: z.number().nullable(),
+    read_p50_ms: z.number().nullish(),
+    read_p99_ms: z.number().nullish(),
   }),
   names: z.array(Text.nullable()).default([]),
   link_bytes_sent: Count.optional(),

@@ -65,8 +65,15 @@ pub struct Status {
     /// The members that were the last to sign some round in the last 5 to 10 s, the costliest first.
     #[serde(default)]
     pub lateness: Vec<Lateness>,
+    /// Set while rounds or reads keep taking longer than the members' distance explains.
+    #[serde(default)]
+    pub slowness: Option<Slowness>,
+    /// From this member's seal until the round is saved: the mean of the last 5 to 10 s.
+    #[serde(default)]
+    pub round_us: Option<u64>,
     /// The age of the oldest work.
     pub stall_ms: u64,
+    /// The newest snapshot that this member is known to have signed.
     pub signed: u64,
     /// The best certificate's number.
     pub certified: Option<u64>,
@@ -161,6 +168,17 @@ impl Lateness {
     pub fn cost_us(&self) -> u64 {
         self.by_us.saturating_mul(self.last_percent) / 100
     }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Slowness {
+    /// Those that cause it, which may include this one. Empty if none stands out.
+    pub members: Vec<usize>,
+    /// How long the slow rounds and answers have taken, on average.
+    pub delay_us: u64,
+    /// Since the first of them began, and since the last ended.
+    pub first_ago_us: u64,
+    pub last_ago_us: u64,
 }
 
 /// Those that a node has not heard since it started. If it names none, no mate vouches for the node.

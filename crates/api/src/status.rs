@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Status;
+use crate::{Situation, Status};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -16,7 +16,13 @@ pub struct NodeStatus {
     #[serde(default)]
     pub release: String,
     pub upgrade: Option<crate::UpgradeStatus>,
+    /// A later release that other nodes have staged and ask this one for, which has not.
+    #[serde(default)]
+    pub awaited_release: Option<String>,
     pub recent: Recent,
+    /// When the head was slow or stalled in the last hour, the newest first.
+    #[serde(default)]
+    pub spells: Vec<crate::Spell>,
     /// To peers and to the other nodes of its group, since the process started.
     #[serde(default)]
     pub link_bytes_sent: u64,
@@ -57,6 +63,11 @@ impl NodeStatus {
         } else {
             format!(" It waits for {}.", names.join(", "))
         }
+    }
+
+    /// What this node's callers wait. With none, or in a stall, it goes by what the member sees of the head.
+    pub fn wait_ms(&self) -> Option<f64> {
+        self.member.wait_ms(&self.recent)
     }
 
     pub fn name_of(&self, member: usize) -> String {
@@ -103,13 +114,42 @@ impl HistoryStatus {
     }
 }
 
-/// This member's own clients' transfers, over the last few seconds.
+/// This node's own clients' transfers and reads, over the last few seconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recent {
     pub saved_per_s: f64,
     /// From arrival at the server to `saved`. None if nothing was saved.
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    /// Of a read that the peers or the group must confirm. Each counts for the time since the one
+    /// before, as a caller whose read waits sends no others. None if there was none.
+    #[serde(default)]
+    pub read_p50_ms: Option<f64>,
+    #[serde(default)]
+    pub read_p99_ms: Option<f64>,
+}
+
+impl Status {
+    /// See [`NodeStatus::wait_ms`].
+    pub fn wait_ms(&self, callers: &Recent) -> Option<f64> {
+        if self.situation() == Situation::Stalled {
+            return Some(self.stall_ms as f64);
+        }
+        let heads_us = self.slowness.as_ref().map(|it| it.delay_us).max(self.round_us);
+        callers.wait_ms().or(heads_us.map(|us| us as f64 / 1000.0))
+    }
+}
+
+impl Recent {
+    /// What a caller waits who reads and then pays. None if there were no callers.
+    pub fn wait_ms(&self) -> Option<f64> {
+        self.read_p50_ms.into_iter().chain(self.p50_ms).reduce(|read, save| read + save)
+    }
+
+    /// The same at the 99th percentile of each.
+    pub fn worst_ms(&self) -> Option<f64> {
+        self.read_p99_ms.into_iter().chain(self.p99_ms).reduce(|read, save| read + save)
+    }
 }
 
 /// Of the file system that holds the member's data.

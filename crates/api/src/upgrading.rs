@@ -13,6 +13,16 @@ pub struct UpgradeStatus {
 }
 
 impl crate::NodeStatus {
+    /// What the operator must do, if other nodes wait for this one.
+    pub fn upgrade_advice(&self) -> Option<String> {
+        let is_staged = |release: &&String| self.upgrade.iter().any(|it| it.release == **release);
+        let release = self.awaited_release.as_ref().filter(|it| !is_staged(it))?;
+        Some(format!(
+            "Other nodes say that they have staged release {release}, which this node has not. If \
+             your firm agrees to it, run `headwater upgrade stage`."
+        ))
+    }
+
     pub fn upgrade_in_words(&self) -> Option<String> {
         let UpgradeStatus { release, waiting_for, obstacle } = self.upgrade.as_ref()?;
         let mut text = format!("Release {release} is staged.{}", self.waits_for(waiting_for));

@@ -106,6 +106,11 @@ impl Client {
         Ok(self.nodes.fetch(self.get("/v1/status"), sizes::PLAIN, from_json, is_stale).await?.reply)
     }
 
+    /// The rate and the waits that one node has noted.
+    pub async fn last_hour(&self) -> Result<LastHour, Error> {
+        self.json(self.get("/v1/last-hour")).await
+    }
+
     /// The head's first manifest, whose hash is the head's id.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
         let manifest: Manifest = self.json(self.get("/v1/manifest")).await?;

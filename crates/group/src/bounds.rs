@@ -92,6 +92,7 @@ impl Bounded for Status {
         let approvers = self.amendment.iter().flat_map(|it| &it.waiting_for);
         let named = self.waiting_for.iter().chain(&self.unreachable);
         let named = named.chain(&self.peers_proposing_end).chain(approvers);
+        let named = named.chain(self.slowness.iter().flat_map(|it| &it.members));
         let mut named = named.chain(self.lateness.iter().map(|it| &it.member));
         named.all(|&member| member < headwater_format::limits::MAX_MEMBERS)
     }

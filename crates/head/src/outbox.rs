@@ -23,6 +23,7 @@ pub(crate) struct Outbox {
     now: Now,
     effects: Vec<Effect>,
     wake_at_us: u64,
+    overslept_us: u64,
     appended: LogPosition,
     durable: LogPosition,
     /// The last record, if it waits for another to share a sync with, and until when.
@@ -46,6 +47,7 @@ impl Outbox {
             now,
             effects,
             wake_at_us: now.mono_us,
+            overslept_us: 0,
             appended,
             durable,
             held: None,
@@ -66,7 +68,13 @@ impl Outbox {
 
     /// Timers are not remembered: each stage of a poll asks again for the wake-up that it needs.
     pub fn begin_poll(&mut self, now: Now) {
+        self.overslept_us = now.mono_us.saturating_sub(self.wake_at_us);
         (self.now, self.wake_at_us) = (now, now.mono_us + LONGEST_SLEEP_US);
+    }
+
+    /// How long after the wake-up that it asked for this poll began.
+    pub fn overslept_us(&self) -> u64 {
+        self.overslept_us
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {

@@ -4,7 +4,7 @@ mod outsiders;
 
 use headwater_api::{
     AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
-    Membership, Owed, PeerReport, Standing, Status, Unheard,
+    Membership, Owed, PeerReport, Slowness, Standing, Status, Unheard,
 };
 use headwater_format::{
     Amounts, Asset, Certificate, Entry, HeadAsset, HeadOnLedger, Header, Phase as LedgerPhase,
@@ -25,7 +25,7 @@ use crate::phase::{Lifecycle, Phase};
 use crate::reads::Reads;
 use crate::stall::{Closers, Debts, OwedProposals, Stalls};
 use crate::sync::Filling;
-use crate::timing::{QUIET_US, STALL_US};
+use crate::timing::{BRIEF_STALL_US, QUIET_US, STALL_US};
 use crate::votes::Votes;
 
 pub(crate) struct Report<'a> {
@@ -275,8 +275,11 @@ impl Report<'_> {
 
     fn closed_by(&self) -> Vec<Closer> {
         let me = self.identity.me;
-        if self.votes.certificates().best().is_some_and(|best| best.header.last) {
-            return vec![Closer { member: me, why: CloseReason::Agreed }];
+        if let Some(best) = self.votes.certificates().best().filter(|best| best.header.last) {
+            let has_agreed = self.amending.is_member_under(&best.header);
+            return Vec::from_iter(
+                has_agreed.then_some(Closer { member: me, why: CloseReason::Agreed }),
+            );
         }
         let reason = |member| match member == me {
             true => self.duties.own_reason(),
@@ -304,6 +307,22 @@ impl Report<'_> {
             Some(PeerReport { member, standing: standing.clone() })
         };
         self.identity.peers().filter(|_| !self.life.is_closing()).filter_map(report).collect()
+    }
+
+    /// None once there is something graver to show: a stall that lasts, here or at a peer.
+    fn slowness(&self) -> Option<Slowness> {
+        let slowness = self.stalls?.delays.slowness(self.out.now_us())?;
+        let block_us = self.ledger.view()?.block_ms.saturating_mul(1000);
+        let limit = self.identity.manifest.terms.stall_limit_blocks;
+        // A count of blocks can be one ahead of the clock.
+        let is_brief = |left: u64| {
+            limit.saturating_sub(left.saturating_add(1)).saturating_mul(block_us) < BRIEF_STALL_US
+                && left.saturating_mul(block_us) > 2 * BRIEF_STALL_US
+        };
+        let said = self.identity.peers().filter_map(|peer| self.said_by(peer)?.closes_in_blocks);
+        let mut countdowns = said.chain(self.standing().closes_in_blocks);
+        let is_shown = self.stall_us() < BRIEF_STALL_US && countdowns.all(is_brief);
+        (is_shown || mutant("hide-stalls-in-slowness")).then_some(slowness)
     }
 
     fn would_save(&self) -> bool {
@@ -365,7 +384,6 @@ impl Report<'_> {
         let (certificates, is_settled) = (self.votes.certificates(), self.life.is_settled());
         let best = certificates.best();
         let header = best.map(|best| &best.header);
-        let signed = self.votes.signing().own_signatures().last();
         let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
         let pays = |head: &&HeadOnLedger| match head.phase {
             LedgerPhase::Open => false,
@@ -380,7 +398,8 @@ impl Report<'_> {
         // A close waits for nobody, and nobody owes an outsider anything.
         let waits = !self.life.is_closing() && !is_settled && is_member;
         let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
-        let in_transit = best.filter(|_| !is_settled).map(|best| self.in_transit(best));
+        let in_transit =
+            best.filter(|_| !is_settled && !self.is_gone()).map(|best| self.in_transit(best));
         let (in_transit, waiting) = (in_transit.unwrap_or_default(), self.deposits_waiting());
         let exit_amount = |asset| own.map_or(0, |it| self.amending.own_total(it, asset));
         let known = self.identity.known.get();
@@ -409,8 +428,10 @@ impl Report<'_> {
                 .stalls
                 .map(|it| it.laggards.lateness(self.out.now_us()))
                 .unwrap_or_default(),
+            slowness: self.slowness().filter(|_| waits),
+            round_us: self.stalls.and_then(|it| it.delays.round_us(self.out.now_us())),
             stall_ms: self.stall_us() / 1000,
-            signed: signed.map_or(certificates.best_number(), |(header, _)| header.number),
+            signed: self.newest_signed(),
             certified: header.map(|header| header.number),
             saved: match self.ledger.final_certificate() {
                 // A node whose disk has failed never gets there itself.
@@ -425,7 +446,9 @@ impl Report<'_> {
             open_transfers: self.intake.open_transfers(),
             exit_amount: exit_amount(Asset::COIN),
             exit_snapshot: own.map(|header| header.number),
-            fanout_pages: paid.map_or(0, |header| header.other_owners.page_count()),
+            fanout_pages: paid
+                .filter(|it| self.amending.is_member_under(it))
+                .map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: in_transit.of(Asset::COIN),
             assets: known.at(edition).assets.iter().map(asset_status).collect(),
             proposes_end: self.proposes_end,
@@ -493,7 +516,8 @@ impl Report<'_> {
 
     fn deposits_waiting(&self) -> Amounts {
         // A close leaves them to be refunded, and so does a deadline.
-        let open = self.ledger.view().into_iter().filter(|view| !view.shows_close());
+        let open =
+            self.ledger.view().into_iter().filter(|view| !view.shows_close() && !self.is_gone());
         let waiting =
             open.flat_map(|view| view.deposits.iter().filter(|it| it.1.deadline > view.tip.height));
         waiting.map(|(_, deposit)| (deposit.asset(), deposit.value())).collect()
@@ -505,7 +529,8 @@ impl Report<'_> {
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
         let has_paid = matches!(view.phase(), Some(LedgerPhase::Settled { .. }));
-        let exit_fuel_lacking = self.duties.exit_fuel_lacking(view, best);
+        let exit_fuel_lacking =
+            if self.is_gone() { 0 } else { self.duties.exit_fuel_lacking(view, best) };
         Some(LedgerStatus {
             height: view.tip.height,
             final_height: view.last_final.height,
@@ -516,6 +541,7 @@ impl Report<'_> {
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.has_reserve(),
             needs_fuel: match self.condition() {
+                _ if self.is_gone() => false,
                 // A dispute is what the reserve is for.
                 Condition::Closing | Condition::Settled => exit_fuel_lacking > 0,
                 _ => self.duties.needs_fuel(view),

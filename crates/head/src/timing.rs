@@ -48,6 +48,8 @@ pub const KNOCK_GAP_US: u64 = 1_000_000;
 
 /// Work that has waited this long is reported as a stall.
 pub const STALL_US: u64 = 1_000_000;
+/// In a slow head, a stall that is shorter than this is shown as more of the same.
+pub const BRIEF_STALL_US: u64 = 5_000_000;
 /// A member that has not looked at a stall for this long was paused, or had no leader.
 pub const ABSENT_US: u64 = 5_000_000;
 /// After an outage, however short blocks are. A dial that is under way, at the ledger or at a peer,

@@ -318,6 +318,7 @@ async fn start(
         is_exposed: membership.is_exposed.subscribe(),
         release: release().to_string(),
         upgrade: upgrader.status(),
+        awaited_release: upgrader.awaited_release(),
         saved,
         tuning: Tuning::default(),
         db,
@@ -338,8 +339,9 @@ async fn start(
         seat.members[member].keys.funds,
     ));
     let (stop_api, api_stopped) = oneshot::channel::<()>();
-    let api =
-        tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
+    let api = headwater_server::Api::new(server, backend);
+    tokio::spawn(api.note_last_hour());
+    let api = tokio::spawn(api.serve(async { _ = api_stopped.await }));
 
     Ok(Either::Right(async move {
         let _links_in_group = links_in_group;

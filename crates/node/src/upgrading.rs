@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, select_ok};
@@ -29,6 +29,12 @@ const TELL_GAP: Duration = Duration::from_secs(3);
 const TELL_ALL_GAPS: u32 = 5;
 /// Whoever is not told by then is told by the new release.
 const TELL_PATIENCE: Duration = Duration::from_millis(300);
+/// A node that has staged a release asks again within this, even if some other is silent.
+const ASKED_FOR: Duration = Duration::from_secs(10);
+/// Marks a question that a mate only passes on, which must go no further.
+const PASSED_ON: Hash = Hash([0; 32]);
+/// Anyone can ask, so a longer name is not shown.
+const LONGEST_RELEASE: usize = 32;
 /// Every node of 16 groups may call at once.
 const MAX_CALLS: usize = 64;
 
@@ -44,6 +50,9 @@ pub struct Upgrader {
     member: mpsc::Sender<headwater_server::Call>,
     ledger: LedgerClient,
     status: watch::Sender<Option<UpgradeStatus>>,
+    /// The last question about a later release that this node lacks, and when it came.
+    asked: watch::Sender<Option<(Question, Instant)>>,
+    awaited: watch::Sender<Option<String>>,
     /// A release that the head has gone over to, if only under an earlier manifest.
     missed: watch::Sender<Option<String>>,
     /// Where each member last answered. Its group's other nodes would take a call for a knock.
@@ -59,7 +68,7 @@ impl Upgrader {
         member: mpsc::Sender<headwater_server::Call>,
         ledger: LedgerClient,
     ) -> Arc<Self> {
-        let (status, missed, answered) = Default::default();
+        let (status, asked, awaited, missed, answered) = Default::default();
         Arc::new(Self {
             staging,
             config,
@@ -68,6 +77,8 @@ impl Upgrader {
             member,
             ledger,
             status,
+            asked,
+            awaited,
             missed,
             answered,
         })
@@ -80,7 +91,10 @@ impl Upgrader {
         tokio::spawn(async move {
             while let Some(caller) = calls.recv().await {
                 match caller.call.clone() {
-                    Call::Ask(question) => caller.answer(&this.reply_to(&question)).await,
+                    Call::Ask(question) => {
+                        caller.answer(&this.reply_to(&question)).await;
+                        this.note_if_awaited(question);
+                    }
                     Call::Switch(agreement) => {
                         caller.answer(&Reply::default()).await;
                         this.heed(agreement).await;
@@ -99,6 +113,10 @@ impl Upgrader {
         self.status.subscribe()
     }
 
+    pub fn awaited_release(&self) -> watch::Receiver<Option<String>> {
+        self.awaited.subscribe()
+    }
+
     /// Completes once this process is to give way, and the others have been told.
     pub async fn successor(&self) -> Image {
         let program = self.staging.successor().await;
@@ -113,8 +131,30 @@ impl Upgrader {
                 None => None,
             };
             self.status.send_replace(status);
+            let asked = self.asked.borrow().clone().filter(|(_, at)| at.elapsed() < ASKED_FOR);
+            let awaited = asked.map(|it| it.0.release).filter(|it| !self.staging.has(it));
+            self.awaited.send_replace(awaited);
             sleep(ASK_GAP).await;
         }
+    }
+
+    /// Peers ask only one node of a group, so that one passes the question on to its mates.
+    fn note_if_awaited(&self, question: Question) {
+        let Question { head, release, nonce } = &question;
+        let is_later = release.parse().is_ok_and(|it: Release| it > self.staging.own);
+        let is_awaited =
+            *head == self.manifest().head_id() && is_later && !self.staging.has(release);
+        let is_recent = self.asked.borrow().as_ref().is_some_and(|(last, at)| {
+            at.elapsed() < ASK_GAP && (last.nonce != PASSED_ON || *nonce == PASSED_ON)
+        });
+        if !is_awaited || is_recent || release.len() > LONGEST_RELEASE {
+            return;
+        }
+        for (_, address) in self.mates().into_iter().filter(|_| *nonce != PASSED_ON) {
+            let call = Call::Ask(Question { nonce: PASSED_ON, ..question.clone() });
+            tokio::spawn(async move { ReleaseCall::make(&address, &call).await });
+        }
+        self.asked.send_replace(Some((question, Instant::now())));
     }
 
     /// Tells whoever may still run an earlier release. A node with no link to this one likely does,

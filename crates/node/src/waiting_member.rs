@@ -60,6 +60,7 @@ impl WaitingMember<'_> {
             is_exposed: watch::channel(false).1,
             release: release().to_string(),
             upgrade: watch::channel(None).1,
+            awaited_release: watch::channel(None).1,
             ledger: ledger.clone(),
             shares_fuel_key: watch::channel(false).1,
             plain_cursors_until: 0,

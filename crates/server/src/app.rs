@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::admission::Admission;
 use crate::budget::Budgets;
 use crate::gauge::Gauge;
+use crate::last_hour::Notes;
 use crate::limited::SetKeys;
 use crate::metrics::Metrics;
 use crate::pace::{self, Pace};
@@ -37,6 +38,7 @@ pub struct App {
     pub access: Access,
     pub expiries: watch::Receiver<Expiries>,
     pub metrics: Metrics,
+    pub notes: Notes,
     pub streams: Pool,
     pub budgets: Budgets,
     pub admission: Admission,
@@ -65,6 +67,7 @@ impl App {
             access: server.access().clone(),
             expiries: server.expiries(),
             metrics: Metrics::new(),
+            notes: Notes::default(),
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),
             set_keys: SetKeys::default(),
@@ -120,7 +123,7 @@ impl App {
         request: Request,
         pick: impl FnOnce(Reply) -> Option<T>,
     ) -> Result<T> {
-        let (reply, replied) = oneshot::channel();
+        let (arrived, (reply, replied)) = (Instant::now(), oneshot::channel());
         let call = async {
             let turn = self.budgets.of_caller().question(&request).await;
             self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
@@ -133,7 +136,11 @@ impl App {
             };
             tokio::spawn(waiting).await.ok()?
         };
-        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, self))? {
+        let reply = timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, self))?;
+        if reply.as_ref().is_some_and(has_waited_at_barrier) {
+            self.metrics.record_read(arrived, Instant::now());
+        }
+        match reply {
             None => Err(Problem::stopping()),
             Some(Reply::Failed(failure)) => Err(failed(failure, self)),
             Some(reply) => pick(self.shown(reply)).ok_or_else(|| {
@@ -221,6 +228,15 @@ impl App {
             done
         });
         resting.await.map_err(|_| Problem::stopping())?
+    }
+}
+
+/// Replies that need nobody else are always quick, and would hide the others' waits.
+fn has_waited_at_barrier(reply: &Reply) -> bool {
+    match reply {
+        Reply::Read { .. } | Reply::Account(_) | Reply::Failed(Failure::Stalled { .. }) => true,
+        Reply::Lookup(answer) | Reply::Receipt(Err(answer)) => *answer == Answer::Unknown,
+        _ => false,
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Backend {
     pub is_exposed: watch::Receiver<bool>,
     pub release: String,
     pub upgrade: watch::Receiver<Option<headwater_api::UpgradeStatus>>,
+    /// See [`headwater_api::NodeStatus::awaited_release`].
+    pub awaited_release: watch::Receiver<Option<String>>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
     pub shares_fuel_key: watch::Receiver<bool>,

@@ -116,8 +116,9 @@ fn sets_nonce(body: &Body) -> bool {
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.
 pub fn hide_figures(status: &mut NodeStatus) {
     status.stages.clear();
+    status.spells.clear();
     (status.recent, status.link_bytes_sent, status.disk, status.history) = Default::default();
-    (status.upgrade, status.fuel_address) = (None, None);
+    (status.upgrade, status.awaited_release, status.fuel_address) = (None, None, None);
     status.is_limited = true;
     let member = &mut status.member;
     (member.exit_amount, member.withdrawals_in_transit) = (0, 0);
@@ -126,7 +127,7 @@ pub fn hide_figures(status: &mut NodeStatus) {
     }
     (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);
     member.amendment.iter_mut().for_each(|it| it.obstacle = None);
-    (member.group, member.lanes, member.lateness) = Default::default();
+    (member.group, member.lanes, member.lateness, member.round_us) = Default::default();
     if let Some(ledger) = &mut member.ledger {
         (ledger.fuel, ledger.deposits_waiting, ledger.deposits_uncredited) = (0, 0, 0);
         ledger.exit_fuel_lacking = 0;

@@ -1,4 +1,6 @@
-// Puts a member's figures into words; its node words the headline. Amounts are never made into floats.
+// Puts a member's figures into words; its node words the headline.
+
+import { counted, duration, rough, timeOfDay, wait, whole } from "./words.js";
 
 const LOW_DISK_SHARE = 0.1;
 const LOW_DISK_DAYS = 7;
@@ -7,50 +9,48 @@ const MANY_DAYS = 1000;
 const GIB = 2 ** 30;
 const UNKNOWN = { value: "–", note: "Not known" };
 
-const whole = (value) => BigInt(value).toLocaleString("en");
-const rough = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
-const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 const named = (member, { names }) => names[member] ?? `Member ${member}`;
-
-export function duration(ms) {
-  if (ms < 10_000) return `${(ms / 1000).toFixed(1)} s`;
-  if (ms < 120_000) return `${Math.floor(ms / 1000)} s`;
-  if (ms < 7_200_000) return `${Math.floor(ms / 60_000)} min`;
-  return `${rough(ms / 3_600_000)} h`;
-}
 
 export function describe(status) {
   const fingerprint = status.head.slice(0, 40).match(/.{5}/g).join("-");
-  const identity = [status.listed_as, named(status.member, status), `head ${fingerprint}`];
-  const { tone, headline, sentences, countdown } = status.summary;
+  const hasLeft = status.membership === "left";
+  const firm = hasLeft ? "A former member" : named(status.member, status);
+  const identity = [status.listed_as, firm, `head ${fingerprint}`];
+  const { tone, headline, sentences, countdown, spells } = status.summary;
   const size = status.is_limited
     ? "This token is limited to some accounts, and sees no other figures"
-    : `Entries: ${whole(status.entries)}`;
+    : !hasLeft && `Entries: ${whole(status.entries)}`;
+  const snapshots =
+    `Snapshot ${whole(status.saved)} saved, ${whole(status.signed)} signed, ` +
+    `history from ${whole(status.history_from)}`;
   return {
     identity: identity.filter(Boolean).join(" · "),
-    verdict: { tone, headline, explanation: sentences.join(" ") },
-    members: Array.from({ length: status.members }, (_, index) => member(status, index)),
+    verdict: { tone, headline, explanation: sentences.join(" "), names: status.names },
+    // A former member no longer knows who the members are.
+    members: Array.from({ length: hasLeft ? 0 : status.members }, (_, at) => member(status, at)),
     nodes: status.group?.nodes.map((one) => node(status.group, one)) ?? [],
     countdown,
     cards: cards(status),
-    details:
-      `Snapshot ${whole(status.saved)} saved, ${whole(status.signed)} signed, history from ` +
-      `${whole(status.history_from)} · ${size} · Version ${status.version}`,
+    hasHour: !status.is_limited && !hasLeft,
+    spells: status.spells.map(({ hold_up, began_ago_ms }, at) => ({
+      text: `${timeOfDay(began_ago_ms)} · ${spells[at]}`,
+      tone: hold_up === "slow" ? "warn" : "bad",
+    })),
+    details: [snapshots, size, `Version ${status.version}`].filter(Boolean).join(" · "),
   };
 }
-
-/** Under load some member is always a moment behind, which is not worth showing. */
-const awaited = (status) => (status.condition === "saving" ? [] : status.waiting_for);
 
 const hasPaid = ({ condition, ledger }) => condition === "settled" || Boolean(ledger?.paid_height);
 
 function member(status, index) {
-  const [isAwaited, isCut] = [awaited(status), status.unreachable].map((all) =>
+  const [isAwaited, isCut] = [status.summary.awaited, status.unreachable].map((all) =>
     all.includes(index),
   );
+  const isRefusing = index === status.member && status.summary.situation === "refusing";
   const notes = [
     index === status.member && "this node",
-    isAwaited && "awaited",
+    isAwaited && (status.summary.situation === "slow" ? "slow" : "awaited"),
+    isRefusing && "refusing",
     isCut && "no link",
   ];
   const text = [named(index, status), ...notes.filter(Boolean)].join(" · ");
@@ -58,7 +58,7 @@ function member(status, index) {
   const isUnheard = status.is_leaderless || status.membership !== "member";
   if (hasPaid(status) || isUnheard) return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
-  return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };
+  return { text, tone: isCut || isHalted ? "bad" : isAwaited || isRefusing ? "warn" : "good" };
 }
 
 function node(group, { name, role, lag_rounds, trouble }) {
@@ -82,24 +82,47 @@ function cards(status) {
   const unanswered = { value: "No answer", note: "Check the node's ledger setting", tone: "bad" };
   const view = { ledger: ledger ? lag(ledger) : unanswered };
   if (status.is_limited) return view;
-  return {
+  const isReleased = status.summary.situation === "left";
+  const own = {
     ...view,
     exit: payout(status, isEnding),
+    fuel: ledger ? fuel(ledger, isEnding || isReleased) : UNKNOWN,
+    disk: disk ? space(disk, status.history) : UNKNOWN,
+  };
+  if (status.membership === "left") return own;
+  return {
+    ...own,
     rate: {
       value: `${rough(recent.saved_per_s)}/s`,
       note: `Saved for this node's clients\n${counted(status.open_transfers, "transfer")} open`,
     },
-    latency:
-      recent.p50_ms === null
-        ? { value: "–", note: "Nothing saved just now" }
-        : { value: `${rough(recent.p50_ms)} ms`, note: `Median\np99: ${rough(recent.p99_ms)} ms` },
+    wait: waits(status),
     transit: ledger && !isBlind(status) ? transit(status, ledger) : UNKNOWN,
-    fuel: ledger ? fuel(ledger, isEnding) : UNKNOWN,
-    disk: disk ? space(disk, status.history) : UNKNOWN,
   };
 }
 
-/** The coins, and the figure of each other asset with its code and decimals. Zeros are left out. */
+function waits({ recent, summary: { wait_ms, situation } }) {
+  if (situation === "stalled") {
+    return {
+      value: `Over ${wait(wait_ms)}`,
+      note: "The oldest work still waits",
+      tone: "bad",
+    };
+  }
+  if (wait_ms === null) return { value: "–", note: "The head is idle" };
+  const part = (name, p50, p99) => p50 !== null && `${name}: ${wait(p50)}, p99 ${wait(p99)}`;
+  const parts = [
+    part("Read", recent.read_p50_ms, recent.read_p99_ms),
+    part("Transfer", recent.p50_ms, recent.p99_ms),
+  ];
+  return {
+    value: wait(wait_ms),
+    note: parts.filter(Boolean).join("\n") || "In the head. This node has no callers just now",
+    tone: situation === "slow" ? "warn" : "plain",
+  };
+}
+
+/** A line for the coins, and one for each other asset with its code and decimals. Zeros are left out. */
 function inAllAssets(coins, assets, figureOf) {
   const held = (assets ?? []).filter((asset) => BigInt(figureOf(asset)) > 0n);
   const others = held.map((asset) => {
@@ -109,7 +132,8 @@ function inAllAssets(coins, assets, figureOf) {
     return `${whole(digits.slice(0, point))}${decimals ? "." : ""}${digits.slice(point)} ${code}`;
   });
   const hasCoins = BigInt(coins) > 0n || others.length === 0;
-  return [...(hasCoins ? [whole(coins)] : []), ...others].join(" and ");
+  const unit = assets?.length > 0 ? " COIN" : "";
+  return [...(hasCoins ? [whole(coins) + unit] : []), ...others];
 }
 
 /** Its figures would go by the main ledger's old certificate. */
@@ -119,7 +143,7 @@ function isBlind(status) {
 
 function payout(status, isEnding) {
   const { exit_amount, exit_snapshot, assets, fanout_pages, ledger, membership } = status;
-  const value = inAllAssets(exit_amount, assets, (asset) => asset.exit_amount);
+  const value = inAllAssets(exit_amount, assets, (asset) => asset.exit_amount).join("\n");
   const basis = exit_snapshot === null ? "" : `, by snapshot ${whole(exit_snapshot)}`;
   const isKnown =
     membership === "member" ? status.certified !== null || hasPaid(status) : exit_snapshot !== null;
@@ -142,10 +166,11 @@ function transit({ withdrawals_in_transit, assets }, { deposits_waiting, deposit
   const comingIn = (asset) => BigInt(asset.deposits_waiting);
   const goingOut = (asset) => BigInt(asset.withdrawals_in_transit);
   // The status counts absorbed deposits, and does not give their amount.
-  const more = deposits_uncredited > 0 ? ` + ${counted(deposits_uncredited, "deposit")}` : "";
+  const more = deposits_uncredited > 0 ? [`+ ${counted(deposits_uncredited, "deposit")}`] : [];
+  const list = (title, lines) => [title, ...lines].join(lines.length > 1 ? "\n" : " ");
   return {
-    value: all((asset) => comingIn(asset) + goingOut(asset)) + more,
-    note: `Coming in: ${all(comingIn)}${more}\nGoing out: ${all(goingOut)}`,
+    value: [...all((asset) => comingIn(asset) + goingOut(asset)), ...more].join("\n"),
+    note: `${list("Coming in:", [...all(comingIn), ...more])}\n${list("Going out:", all(goingOut))}`,
   };
 }
 

@@ -1,8 +1,8 @@
 // The page of all the heads that an operator lists. All that comes from a node goes in as text.
 
-import { find, showHeadline, watch, write } from "./session.js";
+import { find, showHeadline, watch, write, writeAdvice } from "./session.js";
 
-const COLUMNS = ["name", "condition", "waiting_for", "countdown", "fuel", "disk", "note"];
+const COLUMNS = ["name", "condition", "waiting_for", "wait", "countdown", "fuel", "disk", "note"];
 
 /** A narrow screen has no row of titles, so each cell carries its own. */
 function addRow(body) {
@@ -15,14 +15,31 @@ function addRow(body) {
   return row;
 }
 
+const isTroubled = ({ tone }) => tone === "bad" || tone === "warn";
+
+function ofOneHead(head) {
+  const needs = head.condition === "saving" && isTroubled(head) ? ", but it needs attention" : "";
+  return `${head.name}: ${head.condition}${needs}`;
+}
+
+function ofSeveralHeads(heads) {
+  const count = (isSo) => heads.filter(isSo).length;
+  const slow = count(({ condition }) => condition === "slow");
+  const saving = count(({ condition }) => condition === "saving") + slow;
+  const troubled = count(isTroubled);
+  return [
+    `${saving} of ${heads.length} heads ${saving === 1 ? "is" : "are"} saving`,
+    slow > 0 ? `, ${slow} slowly` : "",
+    troubled > 0 ? `; ${troubled} ${troubled === 1 ? "needs" : "need"} attention` : "",
+  ].join("");
+}
+
 function show(heads) {
-  const troubled = heads.filter(({ tone }) => tone === "bad" || tone === "warn").length;
-  const saving = heads.filter(({ condition }) => condition === "saving").length;
-  const needs = troubled > 0 ? `; ${troubled} ${troubled === 1 ? "needs" : "need"} attention` : "";
+  const isSorted = heads.length > 1 && heads.some(isTroubled);
   showHeadline({
     tone: heads[0]?.tone ?? "plain",
-    headline: `${saving} of ${heads.length} heads are saving${needs}`,
-    explanation: `${troubled > 0 ? "The worst come first. " : ""}Choose a head for its details.`,
+    headline: heads.length === 1 ? ofOneHead(heads[0]) : ofSeveralHeads(heads),
+    explanation: `${isSorted ? "The worst come first. " : ""}Choose a head for its details.`,
   });
   // Rows are kept and changed in place, so that a selection and the scroll position stay.
   const body = find("tbody");
@@ -35,7 +52,8 @@ function show(heads) {
     link.href = `head?place=${head.place}`;
     [link, ...[...row.cells].slice(1)].forEach((cell, column) => {
       const text = head[COLUMNS[column]];
-      if (cell.textContent !== text) cell.textContent = text;
+      if (COLUMNS[column] === "note") writeAdvice(cell, text);
+      else if (cell.textContent !== text) cell.textContent = text;
     });
   });
   // The keyboard stays with its head, which may now be in another row.
@@ -49,5 +67,4 @@ watch({
   show,
   silence: "No answer",
   showSilence: showHeadline,
-  clear: () => find("tbody").replaceChildren(),
 });

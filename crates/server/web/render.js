@@ -1,19 +1,11 @@
 // Writes to the page. All that comes from the node goes in as text.
 
 import { describe } from "./describe.js";
-import { find, showHeadline, write } from "./session.js";
-
-const RATE_SAMPLES = 60;
-const RATE_HEIGHT = 20;
-const rates = [];
-
-export function clear() {
-  find("#cards").hidden = true;
-  write("#identity", "");
-}
+import { find, showHeadline, write, writeAdvice } from "./session.js";
 
 export function showStatus(status) {
-  const { identity, verdict, members, nodes, countdown, cards, details } = describe(status);
+  const { identity, verdict, members, nodes, countdown, cards, hasHour, spells, details } =
+    describe(status);
   showVerdict(verdict, members, nodes, countdown);
   write("#identity", identity);
   write("#details", `${details} · As of ${new Date().toLocaleTimeString()}`);
@@ -22,11 +14,14 @@ export function showStatus(status) {
     find(`#${id}`).dataset.tone = tone;
     if (title) write(`#${id} h2`, title);
     write(`#${id} p`, value);
-    const longestWord = Math.max(...value.split(" ").map((word) => word.length));
-    find(`#${id} p`).style.setProperty("--longest-word", longestWord);
+    const lines = value.split("\n");
+    find(`#${id} p`).style.setProperty("--longest-line", Math.max(...lines.map((it) => it.length)));
+    find(`#${id} p`).classList.toggle("several", lines.length > 1);
     write(`#${id} small`, note);
   }
-  plotRate(status.recent.saved_per_s);
+  find("#hour").hidden = !hasHour;
+  const calm = { text: "This node has noted no slowness and no stall.", tone: "good" };
+  showChips("#spells", spells.length > 0 ? spells : [calm]);
   find("#cards").hidden = false;
 }
 
@@ -37,14 +32,18 @@ export function showSilence(verdict) {
 
 function showVerdict(verdict, members, nodes, countdown) {
   showHeadline(verdict);
-  find("#members").replaceChildren(...members.map(chip));
-  find("#nodes").replaceChildren(...nodes.map(chip));
+  showChips("#members", members);
+  showChips("#nodes", nodes);
   find("#nodes").hidden = nodes.length === 0;
   find("#countdown").hidden = !countdown;
   if (!countdown) return;
   find("#countdown").dataset.tone = countdown.tone;
   write("#countdown strong", countdown.title);
-  write("#countdown span", countdown.note);
+  writeAdvice(find("#countdown span"), countdown.note);
+}
+
+function showChips(list, chips) {
+  find(list).replaceChildren(...chips.map(chip));
 }
 
 function chip({ text, tone }) {
@@ -52,11 +51,4 @@ function chip({ text, tone }) {
   item.textContent = text;
   item.dataset.tone = tone;
   return item;
-}
-
-function plotRate(rate) {
-  if (rates.push(rate) > RATE_SAMPLES) rates.shift();
-  const [top, step] = [Math.max(1, ...rates), (RATE_SAMPLES - 1) / Math.max(1, rates.length - 1)];
-  const points = rates.map((one, place) => `${place * step},${RATE_HEIGHT * (1 - one / top)}`);
-  find("#rate polyline").setAttribute("points", points.join(" "));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use headwater_client::api::Condition;
+use headwater_client::api::{Condition, Situation};
 use headwater_client::{Client, Error};
 use headwater_http::retry::Backoff;
 use tokio::time::{Instant, timeout};
@@ -21,10 +21,8 @@ pub async fn naming_stalls<T>(
     let result = work.await;
     if result.is_err()
         && let Ok(Ok(status)) = timeout(PATIENCE, client.status()).await
-        && !matches!(
-            status.member.condition,
-            Condition::Saving | Condition::Closing | Condition::Settled
-        )
+        && status.situation() != Situation::Saving
+        && !matches!(status.member.condition, Condition::Closing | Condition::Settled)
     {
         // A node's words must not reach the terminal as control codes.
         let headline = status.summary().headline.replace(char::is_control, " ");

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{ApiError, ErrorCode, NodeStatus};
+use headwater_client::api::{ApiError, ErrorCode, LastHour, NodeStatus};
 use headwater_client::{Client, Error};
 use headwater_files::read_toml;
 use headwater_http::{ServerConfig, ServiceUrl, Token};
@@ -69,14 +69,24 @@ impl Head {
     }
 
     pub async fn ask(&self) -> News {
+        News { name: self.name.clone(), status: self.in_time(self.client.status()).await }
+    }
+
+    pub async fn last_hour(&self) -> Result<LastHour, ApiError> {
+        self.in_time(self.client.last_hour()).await
+    }
+
+    async fn in_time<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, ApiError> {
         let silence = |why: String| ApiError::new(ErrorCode::NotReady, why);
-        let status = match tokio::time::timeout(PATIENCE, self.client.status()).await {
-            Ok(Ok(status)) => Ok(status),
+        match tokio::time::timeout(PATIENCE, call).await {
+            Ok(Ok(reply)) => Ok(reply),
             Ok(Err(Error::Api(error))) if error.code == ErrorCode::RateLimited => Err(error),
             // The node's refusal of the listed token must not sign the page's reader out.
             Ok(Err(error)) => Err(silence(error.to_string())),
             Err(_) => Err(silence(format!("no answer in time from {}", self.client.url()))),
-        };
-        News { name: self.name.clone(), status }
+        }
     }
 }

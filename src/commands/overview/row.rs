@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use headwater_client::api::{Condition, NodeStatus, Tone, blocks_and_time};
+use headwater_client::api::{NodeStatus, Situation, Tone, blocks_and_time, wait};
 use serde::Serialize;
 
 use super::heads::News;
@@ -21,6 +21,7 @@ pub struct Row {
     tone: Tone,
     condition: String,
     waiting_for: String,
+    wait: String,
     countdown: String,
     fuel: String,
     disk: String,
@@ -29,9 +30,10 @@ pub struct Row {
 
 impl Row {
     fn new(place: usize, News { name, status }: &News) -> Self {
-        let (waiting_for, countdown, fuel, disk, note) = Default::default();
+        let (waiting_for, wait, countdown, fuel, disk, note) = Default::default();
         let (name, tone, condition) = (name.clone(), Tone::Bad, "no status".to_owned());
-        let blank = Self { place, name, tone, condition, waiting_for, countdown, fuel, disk, note };
+        let blank =
+            Self { place, name, tone, condition, waiting_for, wait, countdown, fuel, disk, note };
         match status {
             Ok(node) => blank.filled(node),
             Err(error) => Self { note: error.message.clone(), ..blank },
@@ -40,8 +42,8 @@ impl Row {
 
     fn filled(self, node: &NodeStatus) -> Self {
         let (status, ledger) = (&node.member, node.member.ledger.as_ref());
-        let window = ledger.and_then(|it| it.window_blocks_left).map(|it| ("window ends", it));
-        let close = status.soonest_close().map(|(_, blocks)| ("closes", blocks));
+        let window = node.window_blocks_left().map(|it| ("window ends", it));
+        let close = node.soonest_close().map(|(_, blocks)| ("closes", blocks));
         let left = |blocks| match ledger {
             Some(ledger) => blocks_and_time(blocks, ledger.block_ms),
             None => format!("{blocks} blocks"),
@@ -54,26 +56,29 @@ impl Row {
         let is_disk_low = node.history.days_until_full.is_some_and(|days| days < FEW_DAYS)
             || (node.disk)
                 .is_some_and(|it| (it.free_bytes as f64) < it.total_bytes as f64 * LOW_DISK_SHARE);
-        let alarms = node.alarms();
+        let (situation, alarms) = (node.situation(), node.alarms());
         let mut notes: Vec<_> = alarms.iter().map(|alarm| alarm.brief.to_owned()).collect();
         let is_explained = alarms.first().is_some_and(|alarm| alarm.tone == Tone::Bad);
-        let halted = status.halted.clone().filter(|_| node.outsiders_state().is_none());
+        let halted = status.halted.clone().filter(|_| !situation.is_outsiders());
         notes.extend(halted.or(status.obstacle.clone().filter(|_| !is_explained)));
+        notes.extend(
+            (situation == Situation::Refusing)
+                .then(|| "its clients must use another member".into()),
+        );
         notes.extend(node.who_closed().into_iter().take(status.closed_by.len().min(1)));
         notes.extend(is_disk_low.then(|| "the disk is filling".to_owned()));
+        let is_held_up = matches!(situation, Situation::HeldUp | Situation::OutOfReach);
         Self {
             tone: match node.summary().tone {
-                _ if status.condition == Condition::Stalled => Tone::Bad,
+                _ if is_held_up => Tone::Bad,
                 Tone::Good if is_disk_low => Tone::Warn,
                 tone => tone,
             },
-            condition: match (node.outsiders_state(), status.condition) {
-                (Some((_, state, _)), _) => state.to_lowercase(),
-                (_, Condition::Closing) if node.has_paid() => "paid out".to_owned(),
-                _ if node.is_stopped() => "stopped".to_owned(),
-                (_, condition) => format!("{condition:?}").to_lowercase(),
-            },
+            condition: if is_held_up { Situation::Stalled } else { situation }
+                .title()
+                .to_lowercase(),
             waiting_for: node.few_named(node.awaited()),
+            wait: node.wait_ms().map(wait).unwrap_or_default(),
             countdown: window
                 .or(close)
                 .map(|(what, it)| format!("{what} in {}{as_of}", left(it)))
@@ -102,19 +107,20 @@ pub fn worst_first(heads: impl Iterator<Item = impl Deref<Target = News>>) -> Ve
 }
 
 pub fn table(rows: &[Row]) -> String {
-    let titles = ["HEAD", "CONDITION", "WAITING FOR", "COUNTDOWN", "FUEL", "DISK FREE", "NOTE"];
+    let titles =
+        ["HEAD", "CONDITION", "WAITING FOR", "WAIT", "COUNTDOWN", "FUEL", "DISK FREE", "NOTE"];
     let cells = |row: &Row| {
-        let Row { name, condition, waiting_for, countdown, fuel, disk, note, .. } = row;
+        let Row { name, condition, waiting_for, wait, countdown, fuel, disk, note, .. } = row;
         // A node's words must not reach the terminal as control codes.
-        [name, condition, waiting_for, countdown, fuel, disk, note]
+        [name, condition, waiting_for, wait, countdown, fuel, disk, note]
             .map(|it| it.replace(char::is_control, " "))
     };
     let lines: Vec<_> =
         [titles.map(String::from)].into_iter().chain(rows.iter().map(cells)).collect();
-    let widths: [usize; 7] = std::array::from_fn(|column| {
+    let widths: [usize; 8] = std::array::from_fn(|column| {
         lines.iter().map(|line| line[column].chars().count()).max().unwrap_or(0)
     });
-    let padded = |line: &[String; 7]| {
+    let padded = |line: &[String; 8]| {
         let cells = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         cells.collect::<String>().trim_end().to_owned()
     };
@@ -123,6 +129,8 @@ pub fn table(rows: &[Row]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use headwater_client::api::Condition;
+
     use super::*;
 
     /// As a node of that release sent it.

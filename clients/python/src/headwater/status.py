@@ -52,6 +52,21 @@ class Lateness(Model):
     by_us: int
 
 
+class Slowness(Model):
+    members: tuple[int, ...]
+    delay_us: int
+    first_ago_us: int
+    last_ago_us: int
+
+
+class Spell(Model):
+    hold_up: str
+    members: tuple[str, ...]
+    began_ago_ms: int
+    ended_ago_ms: int | None
+    wait_ms: float
+
+
 class Lane(Model):
     member: int
     entries: int
@@ -107,6 +122,8 @@ class Recent(Model):
     saved_per_s: float
     p50_ms: float | None
     p99_ms: float | None
+    read_p50_ms: float | None = None
+    read_p99_ms: float | None = None
 
 
 class Stage(Model):
@@ -143,6 +160,10 @@ class Summary(Model):
     headline: str
     sentences: tuple[str, ...]
     countdown: Countdown | None
+    situation: str | None = None
+    awaited: tuple[int, ...] = ()
+    wait_ms: float | None = None
+    spells: tuple[str, ...] = ()
 
 
 class Status(Model):
@@ -157,6 +178,9 @@ class Status(Model):
     peer_reports: tuple[PeerReport, ...]
     unreachable: tuple[int, ...]
     lateness: tuple[Lateness, ...] = ()
+    slowness: Slowness | None = None
+    round_us: int | None = None
+    spells: tuple[Spell, ...] = ()
     stall_ms: int
     signed: int
     certified: int | None
@@ -179,6 +203,7 @@ class Status(Model):
     edition: int | None = None
     release: str | None = None
     upgrade: Upgrade | None = None
+    awaited_release: str | None = None
     amendment: Amendment | None = None
     close_held_by: str | None = None
     unheard: Unheard | None = None

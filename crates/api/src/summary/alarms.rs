@@ -1,7 +1,7 @@
 //! What is wrong at the operator's own end, whatever the head's condition.
 
-use super::{Tone, duration, listed};
-use crate::{CloseHold, Condition, NodeRole, NodeStatus, Unheard};
+use super::{Situation, Tone, duration, listed};
+use crate::{CloseHold, Condition, NodeStatus, Unheard};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Alarm {
@@ -69,14 +69,17 @@ impl NodeStatus {
         if !troubles.is_empty() {
             add(Tone::Bad, "history is failing", &format!("History: {}.", troubles.join("; ")));
         }
-        if status.condition == Condition::Saving && status.soonest_close().is_some() {
+        if status.condition == Condition::Saving && self.soonest_close().is_some() {
             add(
                 Tone::Bad,
                 "a member counts down to a close",
                 "That member sees a stall which this one does not.",
             );
         }
-        if status.close_held_by == Some(CloseHold::Unvouched) && !self.awaited().is_empty() {
+        if status.close_held_by == Some(CloseHold::Unvouched)
+            && !self.is_moving()
+            && !self.awaited().is_empty()
+        {
             let advice = "If a peer does not come back, only your order closes the head: run \
                           `headwater close`.";
             add(Tone::Bad, "a close needs your order", advice);
@@ -85,6 +88,29 @@ impl NodeStatus {
             let advice =
                 "This member's approval of an amendment is missing, or does not count yet.";
             add(Tone::Warn, "an amendment waits for this member", advice);
+        }
+        if let Some(advice) = self.upgrade_advice() {
+            add(Tone::Warn, "an upgrade waits for this node", &advice);
+        }
+        if self.upgrade.as_ref().is_some_and(|it| it.waiting_for == [status.member]) {
+            add(
+                Tone::Warn,
+                "an upgrade waits for this member",
+                "Every other member is ready for it.",
+            );
+        }
+        let is_refusing = status.amendment.as_ref().is_some_and(|it| it.refuses_transfers);
+        if is_refusing
+            && matches!(
+                self.situation(),
+                Situation::HeldUp | Situation::OutOfReach | Situation::Stalled
+            )
+        {
+            add(
+                Tone::Warn,
+                "this member refuses transfers",
+                "Its clients must use another member.",
+            );
         }
         if let Some(advice) = self.history.possible_loss().filter(|_| !self.has_paid()) {
             add(Tone::Warn, "its last records may be lost", advice);
@@ -158,7 +184,6 @@ impl NodeStatus {
     }
 
     pub(super) fn lacks_leader(&self) -> bool {
-        let is_retired = self.member.group.as_ref().is_some_and(|it| it.role == NodeRole::Retired);
-        self.is_leaderless && !is_retired && !self.has_paid()
+        self.is_leaderless && !self.member.is_retired() && !self.has_paid()
     }
 }

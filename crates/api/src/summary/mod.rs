@@ -1,20 +1,24 @@
 //! A member's status in words. Its page, the overview and `headwater status` all show these.
 
 mod alarms;
+mod situation;
 mod words;
 
 use serde::Serialize;
 
 pub use alarms::Alarm;
-use words::listed;
-pub use words::{blocks_and_time, duration};
+pub use situation::Situation;
+pub(crate) use words::listed;
+pub use words::{blocks_and_time, duration, wait};
 
-use crate::{CloseReason, Closer, Condition, Debt, Membership, NodeRole, NodeStatus};
+use crate::{CloseReason, Closer, Condition, Debt, Membership, NodeRole, NodeStatus, Spell};
 
 /// A headline that would name more members gives their number.
 const MOST_NAMED: usize = 3;
 /// Some member is always last. One that adds this much to the average round is worth a sentence.
 const SLOW_MEMBER_US: u64 = 5_000;
+/// A slow head that has had no delay for this long may have recovered.
+const CALM_US: u64 = 5_000_000;
 
 /// The worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -26,12 +30,19 @@ pub enum Tone {
     Plain,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Summary {
+    pub situation: Situation,
     pub tone: Tone,
     pub headline: String,
     pub sentences: Vec<String>,
     pub countdown: Option<Countdown>,
+    /// The members that the headline names.
+    pub awaited: Vec<usize>,
+    /// See [`NodeStatus::wait_ms`].
+    pub wait_ms: Option<f64>,
+    /// A sentence for each of the status's `spells`.
+    pub spells: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -57,7 +68,8 @@ impl From<NodeStatus> for SummarizedStatus {
 
 impl NodeStatus {
     pub fn summary(&self) -> Summary {
-        let ((tone, state, meaning), alarms) = (self.state(), self.alarms());
+        let (situation, alarms) = (self.situation(), self.alarms());
+        let title = situation.title();
         let waiting = (!self.awaited().is_empty()).then(|| self.few_named(self.awaited()));
         let mut causes: Vec<_> = (alarms.iter().map(|alarm| alarm.brief.to_owned()))
             .chain(waiting.map(|members| format!("waiting for {members}")))
@@ -66,33 +78,58 @@ impl NodeStatus {
             causes.extend(self.member.obstacle.clone());
         }
         let headline = match self.member.condition {
-            _ if causes.is_empty() => state.to_owned(),
-            Condition::Saving | Condition::Closing => format!("{state}, but {}", listed(&causes)),
-            _ => format!("{state}: {}", causes.join("; ")),
+            _ if causes.is_empty() => title.to_owned(),
+            condition if situation == Situation::Saving || condition == Condition::Closing => {
+                format!("{title}, but {}", listed(&causes))
+            }
+            _ => format!("{title}: {}", causes.join("; ")),
         };
-        let sentences = (self.who_closed().into_iter().chain([meaning]))
+        let sentences = (self.who_closed().into_iter().chain([self.meaning()]))
             .chain(alarms.iter().map(|alarm| alarm.advice.clone()))
             .chain(self.debts())
             .chain(self.asides())
             .collect();
-        let tone = alarms.iter().map(|alarm| alarm.tone).fold(tone, Tone::min);
-        Summary { tone, headline, sentences, countdown: self.countdown() }
+        let tone = alarms.iter().map(|alarm| alarm.tone).fold(situation.tone(), Tone::min);
+        let (countdown, awaited) = (self.countdown(), self.awaited().to_vec());
+        let (wait_ms, spells) = (self.wait_ms(), self.spells.iter().map(Spell::in_words).collect());
+        Summary { situation, tone, headline, sentences, countdown, awaited, wait_ms, spells }
+    }
+
+    pub fn situation(&self) -> Situation {
+        self.member.situation_with(self.is_leaderless)
     }
 
     /// Under load some member is always a moment behind, which is not worth showing.
     pub fn awaited(&self) -> &[usize] {
-        if self.member.condition == Condition::Saving { &[] } else { &self.member.waiting_for }
+        match &self.member.slowness {
+            Some(slowness) if self.situation().is_slow() => &slowness.members,
+            _ if self.is_moving() => &[],
+            _ => &self.member.waiting_for,
+        }
+    }
+
+    /// If so, what members owe just now is not shown. In a slow head it would come and go.
+    pub fn is_moving(&self) -> bool {
+        self.member.condition == Condition::Saving || self.situation().is_slow()
+    }
+
+    /// The member that a stall will make close first, and in how many blocks, if that is to be shown.
+    pub fn soonest_close(&self) -> Option<(usize, u64)> {
+        self.member.soonest_close().filter(|_| !self.situation().is_slow())
+    }
+
+    /// What is left of a contest window that concerns this firm.
+    pub fn window_blocks_left(&self) -> Option<u64> {
+        self.member
+            .ledger
+            .as_ref()?
+            .window_blocks_left
+            .filter(|_| self.situation() != Situation::Left)
     }
 
     /// The ledger has paid the members, though a rollback may still repeat that.
     pub fn has_paid(&self) -> bool {
         self.member.has_paid()
-    }
-
-    /// Its group has no leader, and nothing graver is to be said of it.
-    pub fn is_stopped(&self) -> bool {
-        self.lacks_leader()
-            && !matches!(self.member.condition, Condition::Closing | Condition::Halted)
     }
 
     /// A group's node that has no leader to speak for. Another node may know better.
@@ -103,32 +140,12 @@ impl NodeStatus {
         group.is_some_and(|group| !takes_part(group.role)) || self.lacks_leader()
     }
 
-    /// The state of a firm that is no member now, and what that means.
-    pub fn outsiders_state(&self) -> Option<(Tone, &'static str, &'static str)> {
-        let status = &self.member;
-        match status.membership {
-            Membership::Left if status.is_released() => Some((
-                Tone::Plain,
-                "Left the head",
-                "This firm is no longer a member, and its node can be stopped.",
-            )),
-            Membership::Left => Some((
-                Tone::Warn,
-                "Leaving the head",
-                "Keep this node running until the amendment is final, as it may have to contest a close.",
-            )),
-            Membership::Joining if status.condition == Condition::Recovering => Some((
-                Tone::Warn,
-                "Joining",
-                "This firm is a member once all have approved its manifest, and that is in force.",
-            )),
-            _ => None,
-        }
-    }
-
     /// Unless an alarm says it.
     pub fn close_in_words(&self) -> Option<String> {
         let held = self.member.ledger.as_ref().filter(|it| !it.is_close_stale)?.closed_on?;
+        if self.member.membership != Membership::Member && self.member.exit_snapshot != Some(held) {
+            return None;
+        }
         let verb = if self.has_paid() { "paid by" } else { "holds" };
         let later = match self.member.unheard {
             Some(_) => "this node cannot tell whether a later one was saved",
@@ -137,50 +154,68 @@ impl NodeStatus {
         Some(format!("The main ledger {verb} snapshot {held}, and {later}."))
     }
 
-    fn state(&self) -> (Tone, &'static str, String) {
+    /// What its situation means for the operator.
+    pub fn meaning(&self) -> String {
         let status = &self.member;
-        if let Some((tone, state, meaning)) = self.outsiders_state() {
-            return (tone, state, meaning.to_owned());
-        }
-        let (tone, state, meaning) = match status.condition {
-            Condition::Settled => {
-                (Tone::Plain, "Settled", "The head has ended, and the main ledger has paid.")
+        let text = match self.situation() {
+            Situation::Saving => "Every member is linked, and nothing is overdue.",
+            Situation::Slow | Situation::SlowAndStalled => return self.slowness_in_words(),
+            Situation::Refusing => {
+                "This member takes no transfers while its amendment is under way. Its clients must \
+                 use another member."
             }
-            _ if self.has_paid() => (
-                Tone::Plain,
-                "Paid out",
-                "The main ledger has paid the members. Keep this node running until it shows \
-                 “Settled”: that block must be final, and this node must have the last snapshot.",
-            ),
-            Condition::Closing => (
-                Tone::Warn,
-                "Closing",
-                "The head takes no more transfers. The main ledger will pay out.",
-            ),
-            Condition::Halted => {
+            Situation::HeldUp => "New transfers will wait.",
+            Situation::OutOfReach => "Nothing new is saved without everyone.",
+            Situation::Stalled => {
+                return format!("Work has waited for {}.", duration(status.stall_ms));
+            }
+            Situation::Opening => "The head is not yet open on the main ledger.",
+            Situation::Recovering => "This member must hear from every peer, and catch up.",
+            Situation::Stopped => "Nothing is saved.",
+            Situation::Halted => {
                 let why = status.halted.as_deref().unwrap_or("see its log");
-                return (Tone::Bad, "Halted", format!("This member has stopped signing: {why}."));
+                return format!("This member has stopped signing: {why}.");
             }
-            _ if self.is_stopped() => (Tone::Bad, "Stopped", "Nothing is saved."),
-            Condition::Recovering => {
-                (Tone::Warn, "Recovering", "This member must hear from every peer, and catch up.")
+            Situation::Closing => "The head takes no more transfers. The main ledger will pay out.",
+            Situation::PaidOut => {
+                "The main ledger has paid the members. Keep this node running until it shows \
+                 “Settled”: that block must be final, and this node must have the last snapshot."
             }
-            Condition::Opening => {
-                (Tone::Warn, "Opening", "The head is not yet open on the main ledger.")
+            Situation::Settled => "The head has ended, and the main ledger has paid.",
+            Situation::Joining => {
+                "This firm is a member once all have approved its manifest, and that is in force."
             }
-            Condition::Stalled if status.stall_ms >= 1000 => {
-                let waited = duration(status.stall_ms);
-                return (Tone::Bad, "Stalled", format!("Work has waited for {waited}."));
+            Situation::Leaving => {
+                "Keep this node running until the amendment is final, as it may have to contest a \
+                 close. Its clients must use another member."
             }
-            Condition::Stalled if !status.unreachable.is_empty() => {
-                (Tone::Warn, "A member is out of reach", "Nothing new is saved without everyone.")
-            }
-            Condition::Stalled => (Tone::Warn, "Held up", "New transfers will wait."),
-            Condition::Saving => {
-                (Tone::Good, "Saving", "Every member is linked, and nothing is overdue.")
-            }
+            Situation::Left => "This firm is no longer a member, and its node can be stopped.",
         };
-        (tone, state, meaning.to_owned())
+        text.to_owned()
+    }
+
+    fn slowness_in_words(&self) -> String {
+        let (status, members) = (&self.member, self.awaited());
+        let (delay_us, calm_us) =
+            status.slowness.as_ref().map_or((0, 0), |it| (it.delay_us, it.last_ago_us));
+        let delay = wait(delay_us as f64 / 1000.0);
+        let cause = match members {
+            [] => "No one member stands out, so the head may be overloaded.".to_owned(),
+            _ if members.contains(&status.member) => {
+                "This member is late itself: check its disk and its processors.".to_owned()
+            }
+            [_] => format!("{} is late: call its operator.", self.subject(members)),
+            _ if members.len() + 1 == status.members => {
+                "Every peer is late, so check this node's own network first.".to_owned()
+            }
+            _ => format!("{} are late: call their operators.", self.subject(members)),
+        };
+        let calm = (calm_us >= CALM_US)
+            .then(|| format!(" The last delay was {} ago.", duration(calm_us / 1000)));
+        format!(
+            "Payments are saved, but they keep meeting delays of about {delay}. {cause}{}",
+            calm.unwrap_or_default()
+        )
     }
 
     /// Who ended the head and why, a sentence for each reason.
@@ -211,7 +246,8 @@ impl NodeStatus {
     /// What this member waits for, and what its peers add to that. Equal claims are said once.
     fn debts(&self) -> Vec<String> {
         let status = &self.member;
-        let owed = if self.awaited().is_empty() { &[] } else { &status.owed[..] };
+        let owed =
+            if self.is_moving() || self.awaited().is_empty() { &[] } else { &status.owed[..] };
         let owing = |debts: &[Debt], subject: fn(&Self, &[usize]) -> String| {
             let by_kind = grouped(debts.iter().map(|debt| (debt.what, debt.member)));
             let clauses = by_kind.into_iter().map(|(what, members)| {
@@ -221,7 +257,10 @@ impl NodeStatus {
             clauses.collect::<Vec<_>>()
         };
         // With the ledger down, every member says that all others owe a hold.
-        let reports = status.peer_reports.iter().filter(|_| !self.has_lost_ledger());
+        let reports = status
+            .peer_reports
+            .iter()
+            .filter(|_| !self.has_lost_ledger() && !self.situation().is_slow());
         let claims = reports.flat_map(|report| {
             let news: Vec<_> =
                 report.standing.owed.iter().copied().filter(|it| !owed.contains(it)).collect();
@@ -258,7 +297,7 @@ impl NodeStatus {
         let obstacle = status.obstacle.as_ref().filter(|_| !self.has_lost_ledger());
         let is_slowed = status.lateness.iter().any(|it| it.cost_us() >= SLOW_MEMBER_US);
         let asides = [
-            self.who_is_last().filter(|_| is_slowed && status.condition == Condition::Saving),
+            self.who_is_last().filter(|_| is_slowed && self.situation() == Situation::Saving),
             obstacle.map(|obstacle| format!("This member is held up: {obstacle}.")),
             (status
                 .why_no_close()
@@ -282,8 +321,7 @@ impl NodeStatus {
             Some(ledger) => blocks_and_time(blocks, ledger.block_ms),
             None => words::blocks(blocks),
         };
-        let window = ledger.and_then(|ledger| ledger.window_blocks_left);
-        let (tone, title, note) = match (window, status.soonest_close()) {
+        let (tone, title, note) = match (self.window_blocks_left(), self.soonest_close()) {
             (Some(blocks), _) if self.has_lost_ledger() => (
                 Tone::Bad,
                 format!(
@@ -302,7 +340,7 @@ impl NodeStatus {
             (None, Some((member, blocks))) if member == status.member => (
                 Tone::Bad,
                 format!("This member closes the head in {}", left(blocks)),
-                "If the stall ends, the head stays open. “headwater close --postpone” puts off \
+                "If the stall ends, the head stays open. `headwater close --postpone` puts off \
                  this member's close, and no other's."
                     .into(),
             ),
@@ -323,10 +361,9 @@ impl NodeStatus {
     }
 
     fn who_must_guard(&self) -> &'static str {
-        match &self.member {
-            it if it.is_released() => "This firm has nothing to contest.",
-            it if it.is_tower_out => "Keep this node running, and bring its watchtower back.",
-            _ => "Keep this node or its watchtower running.",
+        match self.member.is_tower_out {
+            true => "Keep this node running, and bring its watchtower back.",
+            false => "Keep this node or its watchtower running.",
         }
     }
 

@@ -225,6 +225,8 @@ impl Replica {
             has_no_snapshot: own.has_no_snapshot && (said.unheard.is_some() || said.saved > 0),
             is_tower_out: said.is_tower_out,
             lateness: said.lateness.clone(),
+            slowness: said.slowness.clone(),
+            round_us: said.round_us,
             stall_ms: said.stall_ms,
             signed: said.signed.max(own.signed),
             ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),

@@ -17,6 +17,7 @@ use crate::jobs::mend::Need;
 use crate::outbox::Outbox;
 use crate::report::Report;
 use crate::request::{Failure, Reply};
+use crate::stall::Look;
 use crate::sync::Candidates;
 use crate::timing::{CHORES_GAP_US, QUIET_US, STALL_US};
 
@@ -188,6 +189,7 @@ impl Voter {
         keeper.fetch_missing(Some(self));
         keeper.fill_history(Some(self));
         self.watch_peers(keeper);
+        self.watch_delays(keeper);
         self.watch_silence(keeper);
         self.give_word(keeper);
         keeper.links.log_proofs(&mut keeper.out);
@@ -217,6 +219,17 @@ impl Voter {
         if let Some(since_us) = oldest_us {
             _ = keeper.out.reached_or_wake(since_us + STALL_US);
         }
+    }
+
+    fn watch_delays(&mut self, keeper: &Keeper) {
+        let now_us = keeper.out.now_us();
+        self.stalls.delays.look(Look {
+            now_us,
+            awaited: keeper.report(Some(self)).debts().map_or(0, |it| it.holding_up()),
+            oldest_transfer_us: keeper.intake.oldest_us(),
+            overslept_us: keeper.out.overslept_us(),
+            has_pinged: keeper.links.has_pinged_at(now_us),
+        });
     }
 
     fn watch_silence(&mut self, keeper: &mut Keeper) {

@@ -3,6 +3,7 @@
 
 use headwater_api::{AmendmentStatus, AmendmentStep, Membership};
 use headwater_format::Header;
+use headwater_mutants::mutant;
 
 use super::Report;
 
@@ -20,6 +21,24 @@ impl Report<'_> {
             Some(edition) if is_before_joining(edition) => Membership::Joining,
             _ => Membership::Member,
         }
+    }
+
+    /// The main ledger also shows certificates from before this firm joined, and after it left.
+    pub(super) fn newest_signed(&self) -> u64 {
+        let own = self.votes.signing().own_signatures().last().map(|(header, _)| header.number);
+        let best = self.votes.certificates().best().map(|best| &best.header);
+        let mut headers = best.into_iter().chain(self.header_at_leaving());
+        let is_own =
+            |it: &&Header| self.amending.is_member_under(it) || mutant("count-others-snapshots");
+        own.or_else(|| Some(headers.find(is_own)?.number)).unwrap_or(0)
+    }
+
+    /// It has left, and the head has gone on without it for good.
+    pub(super) fn is_gone(&self) -> bool {
+        let best = self.votes.certificates().best();
+        self.life.has_left()
+            && self.leavers_amendment().is_none()
+            && best.is_some_and(|it| !self.amending.is_member_under(&it.header))
     }
 
     pub(super) fn has_settled_without_it(&self) -> bool {

@@ -87,6 +87,18 @@ impl Debts<'_> {
         ROUND_DEBTS.into_iter().any(is_owed) || self.unadmitted_since_us(peer).is_some()
     }
 
+    /// By bit: who has yet to take the next step of the oldest unsaved round. Later rounds wait for
+    /// that one, so their debts may be innocent.
+    pub fn holding_up(&self) -> u16 {
+        let mut steps = [Owed::Hold, Owed::Signature, Owed::Seal].into_iter();
+        let Some(what) = steps.find(|&it| self.due_since_us(it).is_some()) else { return 0 };
+        let debtors = self.identity.peers().filter(|&peer| self.lacks(what, peer));
+        match debtors.fold(0, |all, peer| all | 1 << peer) {
+            0 => 1 << self.identity.me,
+            debtors => debtors,
+        }
+    }
+
     fn unadmitted_since_us(&self, peer: usize) -> Option<u64> {
         self.ledger.event_above_since_us(self.lanes.said_by(peer).final_height)
     }

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use headwater_api::Lateness;
 use headwater_format::limits::{MAX_MEMBERS, MAX_OPEN_ROUNDS};
 
+use super::periods::Periods;
+
 /// Status covers the present period, and the one before.
 const PERIOD_US: u64 = 5_000_000;
 /// Fewer rounds show only chance.
@@ -21,8 +23,7 @@ struct Count {
 pub(crate) struct Laggards {
     /// By round: the members that have signed, by bit, and when the latest did.
     open: BTreeMap<u64, (u32, u64)>,
-    /// By period, and then member.
-    counts: BTreeMap<u64, [Count; MAX_MEMBERS]>,
+    counts: Periods<[Count; MAX_MEMBERS], PERIOD_US>,
 }
 
 impl Laggards {
@@ -34,10 +35,8 @@ impl Laggards {
         *signers |= 1 << member;
         let waited_us = now_us - std::mem::replace(latest_us, now_us);
         if signers.count_ones() as usize == members {
-            let period = now_us / PERIOD_US;
             self.open.retain(|&open, _| open > round);
-            self.counts.retain(|&earlier, _| earlier + 1 >= period);
-            let count = &mut self.counts.entry(period).or_default()[member];
+            let count = &mut self.counts.current(now_us)[member];
             *count = Count { rounds: count.rounds + 1, waited_us: count.waited_us + waited_us };
         } else if self.open.len() as u64 > 2 * MAX_OPEN_ROUNDS {
             self.open.pop_first();
@@ -46,7 +45,7 @@ impl Laggards {
 
     /// The member that has cost most comes first.
     pub fn lateness(&self, now_us: u64) -> Vec<Lateness> {
-        let periods = self.counts.range((now_us / PERIOD_US).saturating_sub(1)..).map(|it| it.1);
+        let periods = self.counts.recent(now_us);
         let all_rounds: u64 = periods.clone().flatten().map(|it| it.rounds).sum();
         let of = |member: usize| {
             let own = periods.clone().map(|counts| counts[member]);

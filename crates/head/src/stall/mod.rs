@@ -4,7 +4,9 @@
 mod clocks;
 mod closers;
 mod debts;
+mod delays;
 mod lateness;
+mod periods;
 mod proposals;
 mod queues;
 mod reminders;
@@ -19,6 +21,8 @@ use clocks::Clocks;
 pub(crate) use clocks::OwnWord;
 pub(crate) use closers::Closers;
 pub(crate) use debts::Debts;
+use delays::Delays;
+pub(crate) use delays::Look;
 use lateness::Laggards;
 pub(crate) use proposals::OwedProposals;
 use reminders::Reminders;
@@ -36,6 +40,7 @@ use crate::votes::Votes;
 
 pub(crate) struct Stalls {
     pub clocks: Clocks,
+    pub delays: Delays,
     pub laggards: Laggards,
     reminders: Reminders,
     pub silence: Silence,
@@ -47,11 +52,13 @@ pub(crate) struct Stalls {
 }
 
 impl Stalls {
-    pub fn new(members: usize) -> Self {
+    pub fn new(identity: &Identity) -> Self {
+        let members = identity.members();
         let (laggards, reminders, steps, versions) = Default::default();
         let (silence, standings) = (Silence::new(members), Standings::new(members));
         Self {
             clocks: Clocks::new(members),
+            delays: Delays::new(identity.me, members),
             laggards,
             reminders,
             silence,

@@ -1,7 +1,7 @@
 //! Probes for supervisors and load balancers. They need no token, so they tell almost nothing.
 
 use axum::{Json, extract::State, routing::get};
-use headwater_api::{Condition, ErrorCode};
+use headwater_api::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::app::{Routes, Shared};
@@ -18,9 +18,7 @@ async fn healthy(State(app): Shared) -> Result<Json<Value>> {
 }
 
 async fn ready(State(app): Shared) -> Result<Json<Value>> {
-    let status = app.status().await?;
-    let is_refusing = status.amendment.as_ref().is_some_and(|it| it.refuses_transfers);
-    if status.condition != Condition::Saving || is_refusing {
+    if !app.status().await?.situation().is_ready() {
         let message = "this member is not saving transfers: `headwater status` says why";
         return Err(Problem::new(ErrorCode::NotReady, message));
     }

@@ -13,13 +13,15 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const MEMBER_PAGE: &str = include_str!("../../web/index.html");
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/web/session.js", SCRIPT, include_str!("../../web/session.js")),
     ("/web/overview.js", SCRIPT, include_str!("../../web/overview.js")),
     ("/web/page.css", "text/css; charset=utf-8", include_str!("../../web/page.css")),
     ("/web/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
     ("/web/main.js", SCRIPT, include_str!("../../web/main.js")),
     ("/web/render.js", SCRIPT, include_str!("../../web/render.js")),
+    ("/web/plots.js", SCRIPT, include_str!("../../web/plots.js")),
+    ("/web/words.js", SCRIPT, include_str!("../../web/words.js")),
     ("/web/describe.js", SCRIPT, include_str!("../../web/describe.js")),
 ];
 
@@ -27,7 +29,7 @@ pub fn routes() -> Routes {
     with_pages(&[("/", MEMBER_PAGE)])
 }
 
-/// Its scripts ask `/v1/heads` and `/v1/heads/{place}`, which the caller must serve.
+/// Its scripts ask `/v1/heads`, `/v1/heads/{place}` and its `/last-hour`, which the caller must serve.
 pub fn overview_page() -> Router {
     with_pages(&[("/", include_str!("../../web/overview.html")), ("/head", MEMBER_PAGE)])
 }

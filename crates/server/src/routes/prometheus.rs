@@ -2,13 +2,12 @@
 
 use std::sync::atomic::AtomicU64;
 
-use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use headwater_api::{
     Condition, ErrorCode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeRole, NodeStatus,
-    Status,
+    Situation, Status,
 };
 use headwater_files::fingerprint;
 use headwater_http::Expiries;
@@ -36,23 +35,24 @@ pub fn routes() -> Routes {
     Routes::new().route("/metrics", get(metrics))
 }
 
-async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
+async fn metrics(app: Shared) -> Result<impl IntoResponse> {
     let status = node_status(&app).await?;
     let names: Vec<_> = (0..status.member.members).map(|it| status.name_of(it)).collect();
-    let NodeStatus { member, link_bytes_sent, disk, history, shares_fuel_key, .. } = status;
     let head = [("head".into(), fingerprint(app.head).into())];
     let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
-    gauges.of_member(&member);
+    let NodeStatus { member, link_bytes_sent, disk, history, shares_fuel_key, .. } = &status;
+    gauges.of_member(member);
+    gauges.of_summary(&status);
     gauges.of_names(names);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
     member.group.iter().for_each(|group| gauges.of_group(group));
     gauges.0.register(
         "link_sent_bytes",
         "To peers and its group",
-        ConstCounter::new(link_bytes_sent),
+        ConstCounter::new(*link_bytes_sent),
     );
-    gauges.add("shares_fuel_key", "1 if another head has the same fuel key", shares_fuel_key);
-    gauges.of_history(&history);
+    gauges.add("shares_fuel_key", "1 if another head has the same fuel key", *shares_fuel_key);
+    gauges.of_history(history);
     if let Some(disk) = disk {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);
         gauges.add("disk_size_bytes", "Size of the data folder's file system", disk.total_bytes);
@@ -67,6 +67,35 @@ async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
 struct Gauges(Registry);
 
 impl Gauges {
+    fn of_summary(&mut self, node: &NodeStatus) {
+        let situation = node.situation();
+        self.add("ready", "1 while /readyz is 200", situation.is_ready());
+        self.add(
+            "refusing",
+            "1 while the head saves, but it takes no transfers",
+            situation == Situation::Refusing,
+        );
+        self.add("slow", "1 while the head is slow", situation.is_slow());
+        let is_slow = |member| situation.is_slow() && node.awaited().contains(&member);
+        let members = (0..node.member.members).map(|one| (one.to_string(), is_slow(one)));
+        self.labelled("slow_member", "1 for a member that makes it slow", "member", members);
+        self.add(
+            "released",
+            "1 once this firm has left, and may stop its node",
+            situation == Situation::Left,
+        );
+        if let Some(ms) = node.wait_ms() {
+            let help = "The wait that the status page shows";
+            self.0.register("wait_seconds", help, ConstGauge::new(ms / 1000.0));
+        }
+        if let Some((_, blocks)) = node.soonest_close() {
+            self.add("closes_in_blocks", "Until some member closes the stalled head", blocks);
+        }
+        if let Some(blocks) = node.window_blocks_left() {
+            self.add("window_blocks_left", "What is left of the contest window", blocks);
+        }
+    }
+
     fn of_member(&mut self, status: &Status) {
         let conditions =
             CONDITIONS.map(|one| (format!("{one:?}").to_lowercase(), one == status.condition));
@@ -77,9 +106,6 @@ impl Gauges {
         ] {
             let members = (0..status.members).map(|one| (one.to_string(), listed.contains(&one)));
             self.labelled(name, help, "member", members);
-        }
-        if let Some((_, blocks)) = status.soonest_close() {
-            self.add("closes_in_blocks", "Until some member closes the stalled head", blocks);
         }
         let needs_order = status.close_held_by == Some(headwater_api::CloseHold::Unvouched);
         self.add("close_needs_order", "1 until it has heard every peer", needs_order);
@@ -179,9 +205,6 @@ impl Gauges {
         self.add("needs_fuel", "1 if the fuel key must be paid", ledger.needs_fuel);
         self.add("deposits_waiting", "Amount locked and not absorbed", ledger.deposits_waiting);
         self.add("deposits_uncredited", "Absorbed, not credited", ledger.deposits_uncredited);
-        if let Some(blocks) = ledger.window_blocks_left {
-            self.add("window_blocks_left", "What is left of the contest window", blocks);
-        }
     }
 
     fn of_certificates(&mut self, expiries: &Expiries) {

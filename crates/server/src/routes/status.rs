@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{ErrorCode, GroupStatus, Membership, NodeStatus, SummarizedStatus};
+use headwater_api::{ErrorCode, GroupStatus, LastHour, Membership, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
 use headwater_format::{Address, Manifest};
 
@@ -15,6 +16,7 @@ use crate::{access::Grant, limited};
 pub fn routes() -> Routes {
     Routes::new()
         .route("/v1/status", get(status))
+        .route("/v1/last-hour", get(last_hour))
         .route("/v1/manifest", get(manifest))
         .route("/v1/manifest/newest", get(newest_manifest))
         .route("/v1/exit-kit", get(exit_kit))
@@ -66,7 +68,9 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         version,
         release: app.backend.release.clone(),
         upgrade: app.backend.upgrade.borrow().clone(),
+        awaited_release: app.backend.awaited_release.borrow().clone(),
         recent,
+        spells: app.notes.newest_spells(Instant::now()),
         link_bytes_sent,
         stages: app.backend.stages.borrow().clone(),
         disk,
@@ -75,6 +79,10 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         shares_fuel_key: *app.backend.shares_fuel_key.borrow(),
         is_leaderless,
     })
+}
+
+async fn last_hour(State(app): Shared) -> Json<LastHour> {
+    Json(app.notes.last_hour(Instant::now()))
 }
 
 async fn manifest(State(app): Shared) -> Json<Manifest> {

@@ -69,6 +69,7 @@ impl Rig {
             is_exposed: watch::channel(false).1,
             release: String::new(),
             upgrade: watch::channel(None).1,
+            awaited_release: watch::channel(None).1,
             shares_fuel_key: watch::channel(false).1,
             calls: send,
             names: watch::channel(Vec::new()).1,
@@ -88,7 +89,9 @@ impl Rig {
         };
         adjust_backend(&mut backend);
         let (running, stopped) = oneshot::channel();
-        tokio::spawn(headwater_server::serve(server, backend, async { _ = stopped.await }));
+        tokio::spawn(
+            headwater_server::Api::new(server, backend).serve(async { _ = stopped.await }),
+        );
         Self { calls, saved, head, log, db, url, folder, running: Some(running), config }
     }
 

@@ -61,7 +61,7 @@ async fn a_firm_that_may_stop_its_node_is_not_told_to_keep_it_running() {
     node.member.membership = Membership::Left;
     let summary = node.summary();
     assert!(summary.sentences.concat().contains("can be stopped"));
-    assert!(!summary.countdown.unwrap().note.contains("Keep"));
+    assert_eq!((summary.sentences.len(), summary.countdown), (1, None));
 }
 
 #[tokio::test]

@@ -52,6 +52,7 @@ mod schemes;
 mod script;
 mod seeds;
 mod slack;
+mod slow_heads;
 mod slow_members;
 mod sole_honest;
 mod sources;

@@ -258,6 +258,21 @@ fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
     assert!(status.is_released() && status.has_paid());
 }
 
+#[test]
+fn a_firm_that_has_left_does_not_claim_to_have_signed_later_snapshots() {
+    needs("count-others-snapshots", || {
+        let mut story = leaving()?;
+        story.reach_step(RETIRED)?;
+        story.pay()?;
+        assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
+        story.settle()?;
+        let status = story.status(LEAVER)?;
+        assert!(status.exit_snapshot < status.ledger.unwrap().closed_on);
+        assert_eq!(Some(status.signed), status.exit_snapshot);
+        Ok(())
+    });
+}
+
 /// Whether the leaver says `saved` for a payment from after the agreement, which a client keeps
 /// resending while it starts. `start` gets a backup from before the approval.
 fn vouches_while_it_starts(start: fn(&mut Story, FakeDisk)) -> Verdict<bool> {
