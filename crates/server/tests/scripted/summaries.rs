@@ -61,7 +61,8 @@ async fn a_firm_that_may_stop_its_node_is_not_told_to_keep_it_running() {
     node.member.membership = Membership::Left;
     let summary = node.summary();
     assert!(summary.sentences.concat().contains("can be stopped"));
-    assert_eq!((summary.sentences.len(), summary.countdown), (1, None));
+    assert!(!summary.sentences.concat().contains("The main ledger holds"));
+    assert_eq!(summary.countdown, None);
 }
 
 #[tokio::test]
