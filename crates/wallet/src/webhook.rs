@@ -97,7 +97,7 @@ async fn is_paying((service, name): (&ServiceState, &str)) -> Option<bool> {
     let postings = &service.delivered.postings;
     let standing = service.core.inspect(|it| it.standing()).await?;
     match standing {
-        Standing::Current => {}
+        Standing::Current => postings.change(name, |_| {}),
         Standing::StandingBy => postings.leave_to_partner(name),
         Standing::CatchingUp | Standing::Barred(_) => postings.change(name, Posting::lose_sight),
     }

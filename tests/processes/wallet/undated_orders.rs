@@ -81,6 +81,9 @@ async fn a_settled_head_asks_for_the_date_of_a_new_order_and_does_not_say_to_try
         assert_eq!(reply["error"]["code"], "pruned", "{reply}");
         assert!(text(&reply["error"]["message"]).contains("has settled"), "{reply}");
     }
+    let batch =
+        json!({ "payments": [firm.order("before", 1), firm.order("new", 7)], "whole": true });
+    assert_eq!(firm.call(Method::POST, "/v1/batches", &batch).await["error"]["index"], 1);
     let url = firm.url.lock().unwrap().clone();
     let client = WalletService::new(&url, &firm.token, None, firm.head(0)).unwrap();
     let never = tokio::time::Instant::now() + std::time::Duration::from_secs(86_400);

@@ -37,20 +37,26 @@ impl ServiceState {
         refusal: &Refusal,
     ) -> Problem {
         let lacks_date = requests.iter().any(|it| it.created_at_ms.is_none());
-        let is_saving = || self.core.members.link.borrow().condition == Some(Condition::Saving);
         Problem(match refusal {
             Refusal::Settled if lacks_date => {
                 explain_missing_date(id, self.core.members.verifier.settled_ms())
             }
-            Refusal::CatchingUp if !is_saving() => ApiError::new(
-                ErrorCode::NotReady,
-                format!("the wallet cannot answer this while {NOT_SAVING}: send it again later"),
-            ),
+            Refusal::CatchingUp => self.explain_catching_up(),
             Refusal::Barred(bar) if !may_know(grant, *bar) => {
                 ApiError::new(ErrorCode::NotReady, BARRED)
             }
             refusal => explain_refusal(id, refusal),
         })
+    }
+
+    /// The engine says the same if it waits for the head.
+    pub(super) fn explain_catching_up(&self) -> ApiError {
+        if self.core.members.link.borrow().condition == Some(Condition::Saving) {
+            return explain_refusal("", &Refusal::CatchingUp);
+        }
+        let message =
+            format!("the wallet cannot answer this while {NOT_SAVING}: send it again later");
+        ApiError::new(ErrorCode::NotReady, message)
     }
 
     /// Names those that are short in the order of the batch, all of whose payers are its caller's.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_book::{Kind, Order, Place, Refusal};
+use headwater_book::{Kind, Order, Place};
 use headwater_client::api::{ApiError, ErrorCode, FROM_NOW};
 use headwater_format::Address;
 use headwater_http::extract::{self, Query};
@@ -15,7 +15,6 @@ use serde_with::skip_serializing_none;
 use super::{Caller, Routes, Shared, unreadable};
 use crate::cursors::Asked;
 use crate::ended::Reader;
-use crate::explain_refusal;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
 use crate::readers;
@@ -85,7 +84,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     if query.pending {
         let found =
             service.inspect(move |wallet| wallet.list_pending(limit, |it| shows(lens, it))).await?;
-        let found = found.ok_or_else(|| explain_refusal("", &Refusal::CatchingUp))?;
+        let found = found.ok_or_else(|| service.explain_catching_up())?;
         let payments: Vec<_> = found
             .into_iter()
             .map(|(task, it)| PaymentJson::new(Some(task.id), &it, verifier))

@@ -300,13 +300,16 @@ impl ServiceState {
         if let Refusal::Uncovered(short) = &refusal {
             return Err(self.explain_shortfalls(orders, short));
         }
-        if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
+        let may_need_date = matches!(refusal, Refusal::Undated { .. } | Refusal::Settled);
+        if may_need_date || matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
             // Finds the order to blame.
             let looks = creatable.iter().map(Request::to_look);
             let found = self.core.request(looks.collect()).await.ok_or_else(stopping)?;
             for (order, Ticket { reply, .. }) in creatable.iter().zip(found) {
                 if reply != Err(Refusal::NotFound) {
                     require_report(order, reply)?;
+                } else if may_need_date && order.created_at_ms.is_none() {
+                    require_report(order, Err(refusal.clone()))?;
                 }
             }
         }

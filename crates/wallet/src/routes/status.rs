@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::causes::BARRED;
 use super::{Routes, ServiceState, Shared};
 use crate::core::Wallet;
 use crate::incoming::Part;
@@ -99,7 +100,8 @@ pub fn routes() -> Routes {
 async fn ready(State(service): Shared) -> Result<&'static str> {
     let refusal = match service.inspect(|wallet| wallet.standing()).await? {
         Standing::StandingBy => Refusal::StandingBy,
-        Standing::Barred(bar) => Refusal::Barred(bar),
+        // It takes no token, so it names no account.
+        Standing::Barred(_) => return Err(Problem::new(ErrorCode::NotReady, BARRED)),
         _ if service.core.members.link.borrow().condition != Some(Condition::Saving) => {
             let message = "no member is saving: payments are kept, and wait";
             return Err(Problem::new(ErrorCode::NotReady, message));
