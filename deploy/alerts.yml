@@ -216,6 +216,19 @@ groups:
         annotations:
           summary: "{{ $value }} ids are pending, and none has ended for four minutes or more."
 
+      - alert: HeadwaterWalletSlowOrders
+        expr: histogram_quantile(0.99, rate(headwater_wallet_order_wait_seconds_bucket[5m])) > 5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: One order in a hundred waits over {{ $value | humanizeDuration }}.
+
+      - alert: HeadwaterWalletOldOrder
+        expr: headwater_wallet_oldest_pending_seconds > 15 * 60
+        labels: { severity: ticket }
+        annotations:
+          summary: An id has been pending for {{ $value | humanizeDuration }}. Its report says what it waits for.
+
       - alert: HeadwaterWalletOtherSpender
         expr: increase(headwater_wallet_conflicts_total[15m]) > 0
         labels: { severity: ticket }
@@ -234,6 +247,20 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The webhook takes no posts, so incoming payments are not credited.
+
+      - alert: HeadwaterWebhookBehind
+        expr: headwater_wallet_webhook_lag_seconds > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Posts for {{ $labels.account }} are {{ $value | humanizeDuration }} behind. The status has any error.
+
+      - alert: HeadwaterFeedBehind
+        expr: headwater_wallet_feed_lag_seconds > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A reader of the feed of {{ $labels.account }} is {{ $value | humanizeDuration }} behind.
 
   - name: headwater-tower
     interval: 5s

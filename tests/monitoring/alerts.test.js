@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
@@ -23,19 +24,24 @@ const namesHead = (text) => assert.doesNotMatch(text, /^headwater_\w+( |\{(?!hea
 const scrapeMe = (pattern) => scrape(me, pattern, namesHead);
 
 /** Runs a service until one of its scrapes matches. */
-async function scrapeService(command, token, pattern) {
+async function scrapeService(command, token, pattern, use = async () => {}) {
   const stdio = ["ignore", "pipe", "ignore"];
   const child = spawn(process.env.HEADWATER_BIN, ["--json", ...command], { cwd, stdio });
   const exited = once(child, "exit");
   try {
     const { value: line } = await createInterface(child.stdout)[Symbol.asyncIterator]().next();
-    return await scrape({ url: JSON.parse(line).url, token }, pattern);
+    const { url } = JSON.parse(line);
+    await use(url);
+    return await scrape({ url, token }, pattern);
   } finally {
     child.kill();
     await exited;
   }
 }
 
+const receiver = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+await once(receiver.unref(), "listening");
+writeFileSync(`${cwd}/secret`, "A".repeat(32), { mode: 0o600 });
 writeFileSync(
   `${cwd}/wallet.toml`,
   `journal = "journal"
@@ -43,11 +49,18 @@ writeFileSync(
   ledger = "${ledger_url}"
   api = { listen = "127.0.0.1:0", tokens = [{ file = "${me.token_file}", scope = "pay" }] }
   members = [{ url = "${me.url}", token_file = "${me.token_file}" }]
+  webhook = { url = "http://127.0.0.1:${receiver.address().port}", secret_file = "secret" }
   accounts.desk.key = "${payee.key_file}"`,
 );
 execFileSync(process.env.HEADWATER_BIN, ["wallet", "init", "--first"], { cwd });
 execFileSync(process.env.HEADWATER_BIN, ["keygen", "empty.key"], { cwd });
-const wallet = await scrapeService(["wallet", "serve"], me.token, /wallet_paying 1/);
+const readFeed = async (url) => {
+  const headers = { authorization: `Bearer ${me.token}` };
+  const read = async () => (await fetch(`${url}/v1/incoming?wait_ms=100`, { headers })).json();
+  while (!(await read()).caught_up);
+};
+const caughtUp = /wallet_paying 1[^]*feed_lag_seconds\S* 0.0\n[^]*webhook_lag_seconds\S* 0.0\n/;
+const wallet = await scrapeService(["wallet", "serve"], me.token, caughtUp, readFeed);
 const watch = ["watch", "--manifest", me.manifest_file, "--data", "tower", "--ledger", ledger_url];
 watch.push("--listen", "127.0.0.1:0", "--fuel-key", "empty.key");
 const tower = await scrapeService(watch, null, /tower_ready 0/);
@@ -169,6 +182,13 @@ const walletWith = (samples, instance = "a") => ({
     up: 1,
   },
 });
+const waitsOver = (seconds) => {
+  const bound = (series) => Number(series.match(/le="(.*)"/)[1].replace("Inf", "Infinity"));
+  const buckets = Object.keys(wallet).filter((series) => series.includes("wait_seconds_bucket"));
+  const rising = buckets.filter((series) => bound(series) > seconds);
+  return Object.fromEntries(rising.map((it) => [it.replace("headwater_wallet_", ""), "0+60"]));
+};
+const lag = (of, seconds) => walletWith({ [`${of}_lag_seconds{account="desk"}`]: seconds });
 const standby = walletWith({ paying: 0 }, "b");
 
 for (const [name, targets, alerts] of [
@@ -177,6 +197,18 @@ for (const [name, targets, alerts] of [
   ["two wallets that stand by", { ...walletWith({ paying: 0 }), ...standby }, ["WalletNotPaying"]],
   ["a busy wallet", walletWith({ pending: 900, saved_total: "0+60" }), []],
   ["a wallet that ends no id", walletWith({ pending: 1 }), ["WalletStuck"]],
+  ["quick orders", walletWith(waitsOver(1)), []],
+  ["slow orders", walletWith(waitsOver(10)), ["WalletSlowOrders"]],
+  ["an order that waits a while", walletWith({ oldest_pending_seconds: 300 }), []],
+  [
+    "an order that is left behind",
+    walletWith({ oldest_pending_seconds: 1000 }),
+    ["WalletOldOrder"],
+  ],
+  ["a webhook that is a little behind", lag("webhook", 20), []],
+  ["a webhook that is far behind", lag("webhook", 100), ["WebhookBehind"]],
+  ["a reader that is a little behind", lag("feed", 20), []],
+  ["a reader that is far behind", lag("feed", 100), ["FeedBehind"]],
   ["another spender", walletWith({ conflicts_total: "0+1" }), ["WalletOtherSpender"]],
   ["a damaged journal", walletWith({ journal_damaged: 1 }), ["WalletJournalDamaged"]],
   ["a dead webhook", walletWith({ webhook_failures_total: "0+1" }), ["WebhookFailing"]],
