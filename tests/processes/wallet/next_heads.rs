@@ -99,6 +99,28 @@ async fn an_archive_stands_in_for_a_lost_journal() {
 }
 
 #[tokio::test]
+async fn an_archive_that_gives_read_errors_for_a_while_is_read_with_no_restart() {
+    let (firm, config, paid) = firm_of_two_heads().await;
+    firm.process.stop().await.unwrap();
+    settle(&firm).await;
+    let archive = firm.folder.path().join("archive");
+    firm.run_in(0, &format!("archive save {}", archive.display())).unwrap();
+    let (manifest, aside) = (archive.join("manifest.json"), firm.folder.path().join("aside"));
+    let after = |home: &Path| {
+        run(home, "wallet init --after ../archive --credited desk");
+        // So the wallet must read the archive itself. A link to itself gives errors even to root.
+        std::fs::remove_dir_all(home.join("journal/cache")).unwrap();
+        std::fs::rename(&manifest, &aside).unwrap();
+        std::os::unix::fs::symlink(&manifest, &manifest).unwrap();
+    };
+    let wallet = firm.serve("next", &config, after).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(wallet.submit("wage", 250).await["error"]["code"], "not_ready");
+    std::fs::rename(&aside, &manifest).unwrap();
+    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
+}
+
+#[tokio::test]
 async fn a_journal_from_another_ledger_keeps_its_ids_and_doubts_the_rest() {
     let (firm, next) = (Firm::start(FUNDS).await, Firm::prepare(0).await);
     let paid = firm.pay("wage", 250).await;
