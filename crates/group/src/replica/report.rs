@@ -138,7 +138,7 @@ impl Replica {
         self.reports
             .look(others.map(|it| it.certified).fold(health.certified, u64::max), self.now.mono_us);
         self.mates.report(standing, health, !self.has_log_failed, &mut self.out);
-        // It contests with each at once, and liars can show certificates one by one after a close.
+        // One that peers first show after a close may be of a rival chain, and a tower keeps only one.
         let outlook = self.member.outlook();
         let best =
             if mutant("give-the-tower-any-certificate") { outlook.best } else { outlook.own };
