@@ -164,10 +164,12 @@ async fn balances_at(
     snapshot: u64,
 ) -> Result<impl Iterator<Item = (Address, i128)>> {
     let (mut read, mut page) = (HashMap::new(), PageQuery { after: None, limit: Some(MAX_LIMIT) });
+    // An owner may have all of a large head's entries.
+    let mut pages = headwater_http::Pages::longer(16);
     let last = loop {
         let Accounts { snapshot, accounts, next } = client.all_accounts(&owner, page).await?;
         read.extend(accounts.iter().map(|it| (it.address, (snapshot, i128::from(it.amount)))));
-        page.after = next;
+        page.after = pages.turn(accounts.len(), next)?;
         if next.is_none() {
             break snapshot;
         }
@@ -185,6 +187,7 @@ async fn balances_at(
         }
         is_done = moved.caught_up || moved.payments.last().is_some_and(|it| it.snapshot > last);
         ensure!(is_done || moved.next != from, "the head has stopped saving: try again");
+        pages.turn(moved.payments.len(), (!is_done).then_some(&moved.next))?;
         from = moved.next;
     }
     Ok(read.into_iter().map(|(address, (_, amount))| (address, amount)))

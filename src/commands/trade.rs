@@ -302,6 +302,7 @@ async fn list(
     let manifest = client.newest_manifest().await?.on_its_word();
     let (address, mut offers) = (address.in_head(manifest.head_id())?, Vec::new());
     let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts, ..<_>::default() };
+    let mut pages = headwater_http::Pages::begin();
     loop {
         let page = naming_stalls(
             &client,
@@ -310,7 +311,7 @@ async fn list(
         )
         .await?;
         offers.extend(page.offers.iter().map(|it| ShownOffer::new(it.offered(), &manifest)));
-        query.after = page.next;
+        query.after = pages.turn(page.offers.len(), page.next)?;
         if query.after.is_none() {
             break;
         }

@@ -264,3 +264,9 @@ def test_nor_is_it_after_a_settlement_while_the_partner_is_silent(node: Serve) -
     assert WalletService(urls, "token", head=head).pay(order).status == "failed"
     urls[0] = node(wallet_in(head, "cancelled", True))
     assert WalletService(urls, "token").pay(order).status == "cancelled"
+
+
+def test_a_list_that_leads_back_to_an_earlier_page_ends(node: Serve) -> None:
+    client = Client(node(reply(200, snapshot=1, entries=[], next="7")), "token")
+    with pytest.raises(Unreachable, match="never ends"):
+        list(client.entries(ADDRESS))

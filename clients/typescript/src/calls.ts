@@ -79,6 +79,15 @@ function read<S extends z.ZodType>(
   }
 }
 
+/** Notes a list's next cursor in `seen`. A list that comes back to one would never end. */
+export function unlessCircular<Cursor>(seen: Set<unknown>, cursor: Cursor): Cursor {
+  if (seen.has(cursor)) {
+    throw new Unreachable("its list never ends, as it leads back to an earlier page");
+  }
+  seen.add(cursor);
+  return cursor;
+}
+
 /** A node that is cut off gives empty pages without end. */
 export function leaveIfStuck(
   nodes: Nodes,

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { AccountReceipt } from "./accounts.js";
 import { tidyAddress } from "./address.js";
-import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs } from "./calls.js";
+import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs, unlessCircular } from "./calls.js";
 import { HeadwaterError, Unproven, Unreachable } from "./errors.js";
 import { Nodes, type Sending } from "./nodes.js";
 import { Evidence } from "./outcomes.js";
@@ -142,10 +142,11 @@ export class Client {
     { subAccounts = false } = {},
   ): AsyncGenerator<replies.OpenOffer, void> {
     let after: string | null = null;
+    const seen = new Set();
     do {
       const page: replies.OpenOffers = await this.offersPage(address, after, { subAccounts });
       yield* page.offers;
-      after = page.next;
+      after = unlessCircular(seen, page.next);
     } while (after !== null);
   }
 
@@ -163,10 +164,11 @@ export class Client {
   /** Oldest first. Each page that this reads is true of its own snapshot. */
   async *entries(address: string, { asset = 0 } = {}): AsyncGenerator<replies.Unspent, void> {
     let after: string | null = null;
+    const seen = new Set();
     do {
       const page: replies.Entries = await this.entriesPage(address, after, { asset });
       yield* page.entries;
-      after = page.next;
+      after = unlessCircular(seen, page.next);
     } while (after !== null);
   }
 

@@ -7,7 +7,7 @@ import { base64 } from "@scure/base";
 import { z } from "zod";
 
 import { note, openBatches, requestFor, resultOf, type Row, rowsOf, setAside } from "./batches.js";
-import { type Call, call, leaveIfStuck, pauseMs } from "./calls.js";
+import { type Call, call, leaveIfStuck, pauseMs, unlessCircular } from "./calls.js";
 import type { ClientOptions } from "./client.js";
 import {
   type Scope,
@@ -129,10 +129,11 @@ export class WalletService {
     void
   > {
     const query = { account, sub, from: null as string | null, limit: PAGE_ITEMS };
+    const seen = new Set();
     do {
       const page = await this.#call(Offers, ["offers"], { query });
       yield* page.offers;
-      query.from = page.next;
+      query.from = unlessCircular(seen, page.next);
     } while (query.from !== null);
   }
 
@@ -324,10 +325,11 @@ export class WalletService {
   /** The open ones, by number. */
   async *subAccounts({ account }: InAccount = {}): AsyncGenerator<SubAccount, void> {
     const query = { account, from: null as number | null, limit: PAGE_ITEMS };
+    const seen = new Set();
     do {
       const page = await this.#call(SubAccounts, ["sub-accounts"], { query });
       yield* page.sub_accounts;
-      query.from = page.next ?? null;
+      query.from = unlessCircular(seen, page.next ?? null);
     } while (query.from !== null);
   }
 

@@ -220,3 +220,8 @@ test("a node that judges a transfer keeps the wait at a failing one short", asyn
   assert.equal((await client.deliver(transfer)).outcome, "saved");
   assert.equal(new Set(waits).size, 1, String(waits));
 });
+
+test("a list that leads back to an earlier page ends", async (context) => {
+  const { client } = await nodes(context, reply(200, { snapshot: 1, entries: [], next: "7" }));
+  await assert.rejects(client.entries(address).next(), /never ends/);
+});

@@ -252,8 +252,10 @@ impl Client {
             self.json::<OpenOffers>(self.get(path).query(&query))
         };
         let mut all = read(None).await?;
-        while all.next.is_some() {
+        let (mut pages, mut items) = (headwater_http::Pages::begin(), 0);
+        while pages.turn(items, all.next).map_err(|it| Error::BadReply(it.to_string()))?.is_some() {
             let page = read(all.next).await?;
+            items = page.offers.len() + page.returned.len();
             all.offers.extend(page.offers);
             all.returned.extend(page.returned);
             all.next = page.next;

@@ -16,23 +16,30 @@ pub struct Pages {
     hasher: RandomState,
     items: usize,
     began: Instant,
+    times: u32,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Endless {
     #[error("its list never ends, as it leads back to an earlier page")]
     Circle,
-    #[error("its list goes on past {MOST_ITEMS} items, {MOST_PAGES} pages or an hour")]
-    TooLong,
+    #[error("its list has no end after {0} pages")]
+    TooLong(usize),
 }
 
 impl Pages {
     pub fn begin() -> Self {
+        Self::longer(1)
+    }
+
+    /// For a list that can honestly be so many times as long.
+    pub fn longer(times: u32) -> Self {
         Self {
             cursors: HashSet::new(),
             hasher: RandomState::new(),
             items: 0,
             began: Instant::now(),
+            times,
         }
     }
 
@@ -43,10 +50,11 @@ impl Pages {
         if !self.cursors.insert(self.hasher.hash_one(&next)) {
             return Err(Endless::Circle);
         }
-        let is_too_long = self.cursors.len() >= MOST_PAGES
-            || self.items >= MOST_ITEMS
-            || self.began.elapsed() > LONGEST;
-        if is_too_long { Err(Endless::TooLong) } else { Ok(Some(next)) }
+        let (pages, times) = (self.cursors.len(), self.times as usize);
+        let is_too_long = pages >= MOST_PAGES * times
+            || self.items >= MOST_ITEMS * times
+            || self.began.elapsed() > LONGEST * self.times;
+        if is_too_long { Err(Endless::TooLong(pages)) } else { Ok(Some(next)) }
     }
 }
 
@@ -57,6 +65,6 @@ fn no_list_goes_on_for_ever() {
         (1..).find_map(|page| Some((page, pages.turn(items, Some(cursor(page))).err()?))).unwrap()
     };
     assert_eq!(end(1, |page| page % 3), (4, Endless::Circle));
-    assert_eq!(end(0, |page| page), (MOST_PAGES, Endless::TooLong));
-    assert_eq!(end(1000, |page| page), (MOST_ITEMS / 1000, Endless::TooLong));
+    assert_eq!(end(0, |page| page), (MOST_PAGES, Endless::TooLong(MOST_PAGES)));
+    assert_eq!(end(1000, |page| page), (2000, Endless::TooLong(2000)));
 }

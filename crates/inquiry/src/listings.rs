@@ -122,6 +122,9 @@ async fn entries<All: Members>(
     let (mut after, mut balance) = (None, None);
     let unlisted = loop {
         let (page, next) = member.entries(pocket, after).await?;
+        if page.is_empty() && next.is_some() {
+            Err(lie(format!("its list of {} goes on with no entries", pocket.address)))?;
+        }
         (worth, pages, after) = (add_up(worth, pocket.address, &page)?, pages + 1, next);
         entries.extend(page);
         ensure!(

@@ -13,7 +13,7 @@ use headwater_format::{
 };
 use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::retry::jittered;
-use headwater_http::{Endpoints, ServiceUrl, Token};
+use headwater_http::{Endless, Endpoints, Pages, ServiceUrl, Token};
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Pledge, Pledged, Revocation, Rollback, Supply, TransferStatus,
@@ -32,6 +32,8 @@ use crate::wire::{
 use crate::{ConfigChange, Info, RolledBack};
 
 const MAX_URLS: usize = 8;
+/// No ledger can be set up for more transactions.
+const MOST_IN_A_BLOCK: usize = 100_000;
 /// Longer than a connection may take.
 const SLOW_URL_PATIENCE: Duration = Duration::from_secs(12);
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
@@ -319,16 +321,21 @@ impl LedgerClient {
 
     /// Every page of [`Self::entries`]. Blocks may pass between pages.
     pub async fn all_entries(&self, address: &Address, asset: Asset) -> Answer<Vec<LedgerEntry>> {
-        let (mut all, mut after) = (Vec::new(), None);
+        let (mut all, mut after, mut pages) = (Vec::new(), None, Pages::begin());
         loop {
             let EntryPage { entries, next } =
                 self.entries(address, asset, after, MAX_ENTRIES).await?;
+            pages.turn(entries.len(), next.map(|it| it.id)).map_err(|it| self.endless(it))?;
             all.extend(entries);
             after = next;
             if after.is_none() {
                 return Ok(all);
             }
         }
+    }
+
+    fn endless(&self, list: Endless) -> LedgerError {
+        self.gateways.unanswered(&list.to_string())
     }
 
     /// Some blocks from height `from` up, and none only past the tip. If the first one's parent is
@@ -338,9 +345,14 @@ impl LedgerClient {
             let query = BlocksQuery { from, skip: Some(skip), lives: Some(1) };
             self.ask(Method::GET, "blocks", |request| request.query(&query)).await
         };
-        let mut parts = page(from, 0).await?;
+        let (mut parts, mut pages) = (page(from, 0).await?, Pages::begin());
         while let Some(last) = parts.last_mut().filter(|last| last.transactions_left > 0) {
             let Block { height, hash, transactions, .. } = &mut last.block;
+            let place = Some((*hash, transactions.len()));
+            pages.turn(0, place).map_err(|it| self.endless(it))?;
+            if transactions.len() > MOST_IN_A_BLOCK {
+                return Err(self.gateways.unanswered("it sends a block with no end"));
+            }
             match page(*height, transactions.len()).await?.into_iter().next() {
                 Some(rest) if rest.block.hash == *hash => {
                     if rest.transactions_left >= last.transactions_left {

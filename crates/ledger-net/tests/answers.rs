@@ -182,3 +182,16 @@ async fn a_deposit_to_a_sub_account_is_only_in_the_views_of_nodes_that_can_read_
     let view: HeadView = decode(&reply.bytes().await.unwrap()).unwrap();
     assert_eq!(view.deposits.iter().map(|(id, _)| *id).collect::<Vec<_>>(), [plain]);
 }
+
+#[tokio::test]
+async fn a_list_of_entries_that_leads_back_to_an_earlier_page_ends() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let page = format!(r#"{{"entries":[],"next":{{"amount":"1","id":"{}"}}}}"#, EntryId::default());
+    let routes = axum::Router::new().fallback(async move || page);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let (client, address) =
+        (LedgerClient::new(&url, None).unwrap(), Address::owner_only(PublicKey([1; 32])));
+    let error = client.all_entries(&address, Asset::COIN).await.unwrap_err();
+    assert!(error.to_string().contains("never ends"), "{error}");
+}

@@ -9,6 +9,7 @@ use futures_util::stream::{Stream, select_all, try_unfold};
 use headwater_client::Client;
 use headwater_client::api::{HeadMark, MAX_LIMIT, Mentions, MentionsQuery, Payment, PaymentsQuery};
 use headwater_format::{AppliedRound, Asset, Header};
+use headwater_http::Pages;
 use headwater_store::{Cursor, Party, check_excerpts};
 
 use crate::anchor::Anchor;
@@ -41,11 +42,14 @@ struct Feed<'a> {
     party: Party,
     from: Option<String>,
     last: u64,
+    pages: Pages,
 }
 
 impl<'a> Feed<'a> {
     fn new(client: &'a Client, party: Party, after: u64, last: u64) -> Self {
-        Self { client, party, from: (after < last).then(|| (after + 1).to_string()), last }
+        let from = (after < last).then(|| (after + 1).to_string());
+        // A busy firm's month.
+        Self { client, party, from, last, pages: Pages::longer(500) }
     }
 
     /// None at the end.
@@ -74,7 +78,7 @@ impl<'a> Feed<'a> {
                 "snapshot {} is not saved yet",
                 next.snapshot
             );
-            self.from = Some(page.next);
+            self.from = self.pages.turn(page.payments.len(), Some(page.next))?;
         }
         page.payments.retain(|payment| payment.snapshot <= self.last);
         Ok(Some(page.payments))

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use headwater_book::{Action, Kind, Order, Request, Standing};
 use headwater_client::api::{MAX_LIMIT, OffersQuery};
 use headwater_format::{Address, Offered};
+use headwater_http::Pages;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::debug;
 
@@ -65,6 +66,8 @@ async fn take_back(
     let core = &service.core;
     let ending = core.inspect(|it| it.offers_being_ended()).await.context("stopping")?;
     let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts: true, ..<_>::default() };
+    // It keeps no page, and rests after each.
+    let mut pages = Pages::longer(16);
     loop {
         let (began, asked) = (Instant::now(), &query);
         let ask = |it: Node| async move { Ok(it.client.offers(&account, asked.clone()).await?) };
@@ -87,7 +90,7 @@ async fn take_back(
                 let _ = timeout_at(deadline, decided).await.context("the head is slow")?;
             }
         }
-        query.after = page.next;
+        query.after = pages.turn(page.offers.len(), page.next)?;
         if query.after.is_none() {
             return Ok(());
         }

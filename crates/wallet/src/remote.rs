@@ -103,7 +103,10 @@ impl RemoteWallet {
     /// Those that it knows to have ended in these snapshots, paid or not.
     pub(crate) async fn ended(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<Listed>> {
         let (mut ids, mut from) = (Vec::new(), snapshots.start().to_string());
+        // A busy firm's month.
+        let (mut pages, mut had) = (headwater_http::Pages::longer(500), 0);
         loop {
+            pages.turn(ids.len() - std::mem::replace(&mut had, ids.len()), Some(&from))?;
             let query = [("from", from), ("limit", MAX_LIMIT.to_string())];
             let every_kind = [("all_assets", true), ("offers", true)];
             let asking = self.request(Method::GET, "/v1/payments").query(&query).query(&every_kind);

@@ -17,6 +17,7 @@ from .nodes import Nodes, Request
 from .replies import Answer, ErrorBody, Problem
 
 _Reply = TypeVar("_Reply", bound=Model)
+_Cursor = TypeVar("_Cursor")
 Query = dict[str, str | int | None]
 
 
@@ -116,6 +117,14 @@ def _read(
     if isinstance(reply, Answer) and reply.code in ("history_gone", "not_here_yet"):
         raise _LacksHistory(reply)
     return reply
+
+
+def unless_circular(seen: set[object], cursor: _Cursor) -> _Cursor:
+    """Notes a list's next cursor in `seen`. A list that comes back to one would never end."""
+    if cursor in seen:
+        raise Unreachable("its list never ends, as it leads back to an earlier page")
+    seen.add(cursor)
+    return cursor
 
 
 def leave_if_stuck(nodes: Nodes, cursor: str | None, next_cursor: str, caught_up: bool) -> None:

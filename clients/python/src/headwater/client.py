@@ -17,6 +17,7 @@ from .calls import (
     leave_if_stuck,
     pauses_s,
     segment,
+    unless_circular,
 )
 from .errors import HeadwaterError, Unproven, Unreachable
 from .header import Header
@@ -156,11 +157,11 @@ class Client(Connected):
 
     def offers(self, address: str, *, sub_accounts: bool = False) -> Iterator[OpenOffer]:
         """The open offers that it has made or can take, in every asset, oldest first."""
-        after = None
+        after, seen = None, set[object]()
         while True:
             page = self.offers_page(address, after, sub_accounts=sub_accounts)
             yield from page.offers
-            if (after := page.next) is None:
+            if (after := unless_circular(seen, page.next)) is None:
                 return
 
     def offers_page(
@@ -172,11 +173,11 @@ class Client(Connected):
 
     def entries(self, address: str, *, asset: int = 0) -> Iterator[Unspent]:
         """Oldest first. Each page that this reads is true of its own snapshot."""
-        after = None
+        after, seen = None, set[object]()
         while True:
             page = self.entries_page(address, after, asset=asset)
             yield from page.entries
-            if (after := page.next) is None:
+            if (after := unless_circular(seen, page.next)) is None:
                 return
 
     def entries_page(self, address: str, after: str | None = None, *, asset: int = 0) -> Entries:

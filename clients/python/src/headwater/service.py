@@ -13,7 +13,7 @@ from typing import Literal, TypeVar
 from pydantic import AwareDatetime, Field, TypeAdapter
 
 from .batches import Rows
-from .calls import Connected, Query, call, leave_if_stuck, pauses_s, segment
+from .calls import Connected, Query, call, leave_if_stuck, pauses_s, segment, unless_circular
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
 from .errors import ApiError, HeadwaterError, Invalid, require
 from .holders import Holders, is_uncovered
@@ -157,12 +157,13 @@ class WalletService(Connected):
     ) -> Iterator[Terms]:
         """The open offers and reservations that the address has made or can take."""
         query: Query = {"account": account, "sub": sub, "limit": _PAGE_ITEMS}
+        seen = set[object]()
         while True:
             page = call(self._nodes, Offers, "/v1/offers", query, head=self._head)
             yield from page.offers
             if page.next is None:
                 return
-            query["from"] = page.next
+            query["from"] = unless_circular(seen, page.next)
 
     def balances(self, *, account: str | None = None, sub: int | None = None) -> dict[str, Sum]:
         """By code, without what is offered or reserved."""
@@ -375,12 +376,13 @@ class WalletService(Connected):
     def sub_accounts(self, *, account: str | None = None) -> Iterator[SubAccount]:
         """The open ones, by number."""
         query: Query = {"account": account, "limit": _PAGE_ITEMS}
+        seen = set[object]()
         while True:
             page = call(self._nodes, SubAccounts, "/v1/sub-accounts", query, head=self._head)
             yield from page.sub_accounts
             if page.next is None:
                 return
-            query["from"] = page.next
+            query["from"] = unless_circular(seen, page.next)
 
     def issue_token(self, sub: int, scope: Scope, *, account: str | None = None) -> SubAccountToken:
         """A token for just that sub-account. It replaces the one before."""

@@ -207,13 +207,15 @@ impl Wallet {
     /// Reads no more pages than it must, and passes over entries that are not proven.
     async fn gather(&self, needs: u128) -> Result<Vec<Unspent>, WalletError> {
         let (mut coins, mut after, mut has) = (Vec::new(), None, 0);
-        let mut proven = HashSet::new();
+        let (mut proven, mut pages) = (HashSet::new(), headwater_http::Pages::begin());
         loop {
             let query = PageQuery { after, limit: Some(MAX_LIMIT) };
             let page = self.client.entries(&self.address, query).await?;
             has += total(&page.entries);
+            after = pages
+                .turn(page.entries.len(), page.next)
+                .map_err(|it| Error::BadReply(it.to_string()))?;
             coins.extend(page.entries);
-            after = page.next;
             let mut has_missed = false;
             while total(&coins) > needs || after.is_none() {
                 let address = self.address.into();
