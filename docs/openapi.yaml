@@ -554,11 +554,28 @@ paths:
           description: The manifest and the member's best certificate, saved or not
           content: { application/json: { schema: { $ref: "#/components/schemas/ExitKit" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/clock:
+    get:
+      operationId: clock
+      summary: The node's time, by which to date an order
+      x-scope: admin
+      responses:
+        "200":
+          description: Unix time in milliseconds
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [now_ms]
+                properties:
+                  now_ms: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/head/close:
     post:
       operationId: close
       summary: Close the head on the main ledger
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/CloseOrder" } } }
@@ -575,6 +592,7 @@ paths:
       operationId: end
       summary: Propose to end the head with no contest window
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
@@ -591,6 +609,7 @@ paths:
       operationId: postpone
       summary: Put off this member's own close after a stall
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Postponement" } } }
@@ -607,6 +626,7 @@ paths:
       operationId: approve
       summary: Have this member propose a manifest in place of the head's
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Approval" } } }
@@ -623,6 +643,7 @@ paths:
       operationId: takeBack
       summary: Take this member's approval back, unless all have agreed
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       responses:
         "200":
           description: The member proposes no manifest
@@ -636,6 +657,7 @@ paths:
       operationId: handOver
       summary: Have another node of this member's group lead
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       responses:
         "200":
           description: The leader has begun to hand over
@@ -646,6 +668,7 @@ paths:
       operationId: retire
       summary: Say that a node of this member's group is gone for good
       x-scope: admin
+      parameters: [{ $ref: "#/components/parameters/given" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Retirement" } } }
@@ -704,6 +727,11 @@ components:
     token: { type: http, scheme: bearer }
 
   parameters:
+    given:
+      name: Headwater-Given
+      in: header
+      description: When the order was given, as `now_ms` from `/v1/clock`. Without it, on its arrival.
+      schema: { type: integer, minimum: 0 }
     asset:
       name: asset
       in: query
@@ -1700,6 +1728,9 @@ components:
         missing_snapshots: { $ref: "#/components/schemas/Count" }
         bytes: { $ref: "#/components/schemas/Count" }
         stored_bytes: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        unerased_bytes:
+          description: Of deleted objects that the object store still keeps, as under Object Lock.
+          $ref: "#/components/schemas/Count"
         days_until_full: { type: [number, "null"] }
         troubles: { type: array, items: { type: string } }
         may_have_lost_records:

@@ -172,6 +172,9 @@ fn extent(first: u64, history: &HistoryStatus) -> String {
         history.since_ms.map(|ms| format!("{} old", duration(now_ms.saturating_sub(ms)))),
         Some(format!("{:.1} GiB here", history.bytes as f64 / GIB)),
         history.stored_bytes.map(|bytes| format!("{:.1} GiB stored", bytes as f64 / GIB)),
+        (history.unerased_bytes > 0).then(|| {
+            format!("{:.1} GiB deleted that the store keeps", history.unerased_bytes as f64 / GIB)
+        }),
         missing.map(|count| format!("FILLING IN {count} snapshots")),
     ];
     facts.into_iter().flatten().collect::<Vec<_>>().join(", ")

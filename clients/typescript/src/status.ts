@@ -77,6 +77,7 @@ const HistoryStatus = z.object({
   days_until_full: z.number().nullable(),
   troubles: z.array(Text),
   may_have_lost_records: Flag,
+  unerased_bytes: Count.optional(),
   are_figures_old: Flag.optional(),
 });
 

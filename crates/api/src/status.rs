@@ -91,6 +91,9 @@ pub struct HistoryStatus {
     pub bytes: u64,
     /// Of the parts in the object store. None if there is no store.
     pub stored_bytes: Option<u64>,
+    /// Of deleted objects that the store still keeps, as under Object Lock.
+    #[serde(default)]
+    pub unerased_bytes: u64,
     /// At the rate of the last day, or of an eighth of `keep_days`. None if the disk would never fill.
     pub days_until_full: Option<f64>,
     /// Why writing it, or using the object store, fails just now.

@@ -130,7 +130,7 @@ async fn a_merged_volume_is_erased_but_nothing_in_use_that_someone_else_has_dele
     }
     pair.net.member(member(0)).start().unwrap();
     pair.until(|| with(|it| it.keeps(|key| key.ends_with("cdef/0")))).await;
-    // UNDELETED
+    wait_for_history(&pair.net, 0, |it| it.unerased_bytes == 200 && it.troubles.is_empty()).await;
 
     with(|it| std::mem::take(&mut it.is_locked));
     pair.until(|| with(|it| !it.hidden.keys().any(|it| it.0.contains("0123456789abcdef")))).await;

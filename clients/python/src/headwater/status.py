@@ -146,6 +146,7 @@ class HistoryStatus(Model):
     days_until_full: float | None
     troubles: tuple[str, ...]
     may_have_lost_records: bool
+    unerased_bytes: int | None = None
     are_figures_old: bool | None = None
 
 

@@ -181,6 +181,7 @@ impl Gauges {
         self.add("history_troubles", "Its tasks that fail", history.troubles.len() as u64);
         if let Some(bytes) = history.stored_bytes {
             self.add("history_stored_bytes", "History in the object store", bytes);
+            self.add("history_unerased_bytes", "Deleted there, and kept", history.unerased_bytes);
         }
         if let Some(since_ms) = history.since_ms {
             self.seconds("history_start_time", "Unix time of the oldest history", since_ms);

@@ -137,6 +137,7 @@ impl Database {
                     <= room.saturating_add(local_bytes + index_bytes) as f64
         });
         let will_fill = full_in_ms.is_finite() && !is_bounded;
+        let unerased_bytes = *history.unerased_bytes.lock();
         Ok(HistoryStatus {
             are_figures_old: false,
             since_ms,
@@ -144,6 +145,7 @@ impl Database {
             missing_snapshots,
             bytes: local_bytes + held_back_bytes + index_bytes,
             stored_bytes: has_store.then_some(stored_bytes),
+            unerased_bytes,
             days_until_full: will_fill.then(|| full_in_ms / DAY_MS as f64),
             troubles,
             may_have_lost_records,
