@@ -6,15 +6,17 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use headwater_files::Readers;
+use nix::fcntl::{FcntlArg, fcntl};
 
 use super::{Aligned, Disk, DiskFile};
-use crate::files::IDENTITY;
+use crate::files::{IDENTITY, SegmentId};
 
 /// A load makes thousands of reads, and would never finish on a path that fails only some of them.
 const READ_TRIES: usize = 16;
+const WRITE_POLL: Duration = Duration::from_millis(5);
 
 /// Holds a lock on its directory until dropped.
 #[derive(Debug)]
@@ -35,7 +37,8 @@ fn place_of(folder: fs::Metadata) -> (u64, u64) {
 }
 
 impl RealDisk {
-    /// Makes the directory if need be, for this user alone. Fails if another process has it.
+    /// Makes the directory if need be, for this user alone. Fails if another process has it, and waits
+    /// for the last write of one that has ended.
     /// One that cannot be written or synced can still be read.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
@@ -62,6 +65,7 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
+        await_late_writes(&path);
         let (place, lock) = (place_of(directory.metadata()?), Arc::new(directory));
         Ok(Self { root: path.clone(), path, is_inner: false, is_loose, place, lock })
     }
@@ -81,6 +85,28 @@ impl RealDisk {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create_new(new).mode(0o600);
         Ok(Arc::new(RealFile::new(options.open(self.path.join(name))?, None)))
+    }
+}
+
+/// On a byte that no file has, as some network mounts enforce locks.
+fn lock_of_writer(kind: i32) -> libc::flock {
+    let (l_type, l_whence) = (kind as _, libc::SEEK_SET as _);
+    libc::flock { l_type, l_whence, l_start: 1 << 62, l_len: 1, l_pid: 0 }
+}
+
+/// A write through io_uring can outlast its process, and so that one's lock on the folder. But it keeps
+/// its own handle open, and that has a lock too. A file that cannot be asked is left to the recovery.
+fn await_late_writes(folder: &Path) {
+    let is_written = |file: &File| {
+        let mut lock = lock_of_writer(libc::F_WRLCK);
+        fcntl(file, FcntlArg::F_OFD_GETLK(&mut lock)).is_ok() && lock.l_type != libc::F_UNLCK as i16
+    };
+    let names = list_names(folder, false).unwrap_or_default();
+    let logs = names.iter().filter(|name| SegmentId::from_log_name(name).is_some());
+    for file in logs.filter_map(|name| File::open(folder.join(name)).ok()) {
+        while is_written(&file) {
+            std::thread::sleep(WRITE_POLL);
+        }
     }
 }
 
@@ -199,7 +225,12 @@ impl RealFile {
     /// Another handle, whose writes pass the system's cache. The file may have been renamed since.
     fn open_direct(&self, flags: i32) -> Option<File> {
         let path = format!("/proc/self/fd/{}", self.writable().ok()?.as_raw_fd());
-        OpenOptions::new().write(true).custom_flags(flags | libc::O_DIRECT).open(path).ok()
+        OpenOptions::new()
+            .read(true)
+            .write(true)
+            .custom_flags(flags | libc::O_DIRECT)
+            .open(path)
+            .ok()
     }
 
     pub fn for_reading(path: &Path, refusal: io::Error) -> io::Result<Arc<dyn DiskFile>> {
@@ -238,7 +269,11 @@ impl DiskFile for RealFile {
     }
 
     fn durable_handle(&self) -> Option<Arc<File>> {
-        self.durable.get_or_init(|| self.open_direct(libc::O_DSYNC).map(Arc::new)).clone()
+        // See `await_late_writes`.
+        let lock = lock_of_writer(libc::F_RDLCK);
+        let is_locked = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).is_ok();
+        let open = || self.open_direct(libc::O_DSYNC).filter(is_locked).map(Arc::new);
+        self.durable.get_or_init(open).clone()
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
