@@ -77,7 +77,7 @@ impl Output {
     /// The result of a service that has started. It may share a full pipe with the log, so this
     /// does not wait.
     pub fn announce(self, value: serde_json::Value, text: String) {
-        std::thread::spawn(move || self.print(&value, text));
+        headwater_threads::Pool::new("stdout", 1).spawn(move || _ = self.print(&value, text));
     }
 
     fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {

@@ -25,3 +25,22 @@ Both audits were clean. Ten times that is 22,000 threads and 21 GB, which fits. 
 **The cost.** A nearly idle node starts a few threads a second. The runs differ by a thousandth of a core for each node, on a machine whose other load varied.
 
 **What is left.** Five threads stay: the main one, the voter, the network's, the ledger's, and the one that waits for SIGHUP. We did not look into the 6 MiB of a node.
+
+## When no thread can be started
+
+A model reviewer saw that Tokio's `spawn_blocking` panics if its pool is empty and no thread can start. Our pools were empty after 100 ms. On real processes, two seconds of that killed a node and a watchtower.
+Nothing was logged, as the log's writer also ended when idle.
+
+| Option | Threads of an idle node | Verdict |
+|---|---|---|
+| Keep one thread in each pool | About 20 | 3,000 nodes would not fit. |
+| One Tokio pool that never shrinks | As many as at its busiest moment | It has no limit for each kind of work. It is right for a wallet, the ledger and the object store's client, which use it. |
+| Catch the panic | 5 | A panic aborts the process. |
+| Our own pools, which borrow from two kept threads | 7 | Chosen. |
+
+A pool holds a thread for 100 ms after its last job, as before, so a busy one keeps its own. After a start has failed, pools give their threads back after each job, and no thread ends for 10 s.
+That also replaced seven Tokio runtimes that were only pools. Threads that only speed something up, as in a replay, now fall back to their caller. So does a write for which io_uring could start no thread of its own.
+
+**The cost** is two more threads in an idle node. The whole mass exit has not been run with them, nor has the speed been compared.
+
+**Tests.** `threads` among the process tests, and the crate's own.

@@ -94,7 +94,7 @@ pub fn run(mut args: Args, out: Output) -> anyhow::Result<()> {
         Some(control) => super::block_on(control.run(out)),
         None => {
             headwater_http::listen_for_hangups()?;
-            super::block_on(serve(server_options(args)?, out))
+            super::serve_on(&mut super::runtime(), serve(server_options(args)?, out))
         }
     }
 }

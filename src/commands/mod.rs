@@ -101,6 +101,17 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
     block_on_runtime(runtime().build()?, work)
 }
 
+/// The same for a service, which starts the threads that it needs now, as none may start later.
+fn serve_on<T>(
+    runtime: &mut tokio::runtime::Builder,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    /// For blocking work. A wallet's engine and the ledger's upkeep each hold one for good.
+    const KEPT_THREADS: usize = 4;
+    headwater_threads::start()?;
+    block_on_runtime(headwater_threads::with_kept_threads(runtime, KEPT_THREADS)?, work)
+}
+
 fn runtime() -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     // Unoptimised, as in the `demo` profile, a wallet's proofs overflow the usual 2 MiB.

@@ -92,6 +92,7 @@ pub fn run_guard(
     run: impl FnOnce() -> Result<Option<Image>>,
 ) -> Result<()> {
     let signals = Signals::take()?;
+    headwater_threads::start()?;
     out.start_logging();
     Image::leave_data_disk(fuel_key, |image| signals.give_way(image))?;
     if Program::started_as().is_some() {

@@ -5,7 +5,7 @@ use anyhow::Result;
 use headwater_format::{HeadAddress, HeadId};
 use headwater_wallet::{Past, Service, Setup};
 use serde_json::json;
-use tokio::runtime::Runtime;
+use tokio::runtime::Builder;
 
 use crate::output::Output;
 
@@ -99,8 +99,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             );
             Ok(())
         }
-        Action::Serve { check: false } => super::block_on_runtime(runtime()?, async {
+        Action::Serve { check: false } => super::serve_on(&mut runtime(), async {
             start_logging(out);
+            // It would otherwise start at the first question to the ledger.
+            headwater_ledger_net::ledger_thread();
             let shutdown = super::stop_signal()?;
             let service = Service::bind(setup).await?;
             out.announce(
@@ -118,8 +120,10 @@ fn start_logging(out: Output) {
     log::set_max_level(log::LevelFilter::Warn);
 }
 
-fn runtime() -> Result<Runtime> {
-    Ok(super::runtime().worker_threads(HTTP_THREADS).build()?)
+fn runtime() -> Builder {
+    let mut builder = super::runtime();
+    builder.worker_threads(HTTP_THREADS);
+    builder
 }
 
 fn lines(accounts: &BTreeMap<String, HeadAddress>) -> String {

@@ -132,13 +132,13 @@ async fn members_with_many_cores_save_chained_transfers_in_order_across_a_crash(
 
 /// Linux usually has 32,768 process ids, and a mass exit is tried with 3,000 nodes.
 #[tokio::test]
-async fn an_idle_node_keeps_four_threads_besides_those_of_its_network() {
+async fn an_idle_node_keeps_six_threads_besides_those_of_its_network() {
     let net = Net::funded(spec(2)).await;
     net.send(0, 1, 5).await;
     let few_threads = || async {
         let mut names = thread_names(&net);
         names.retain(|name| name != "network" && !name.starts_with("iou-"));
-        anyhow::ensure!(names.len() <= 4, "it has {names:?}");
+        anyhow::ensure!(names.len() <= 6, "it has {names:?}");
         Ok(())
     };
     wait_for(None, few_threads).await.unwrap();

@@ -50,6 +50,7 @@ mod staging;
 mod statements;
 mod stored_files;
 mod support;
+mod threads;
 mod token_changes;
 mod upgrade;
 mod upkeep;

@@ -63,6 +63,12 @@ impl Process {
         like
     }
 
+    /// A second process like this one, which that program runs after its own arguments. Not yet started.
+    pub fn through(&self, program: &str, arguments: &[&str]) -> Self {
+        let own = arguments.iter().map(OsString::from).chain([self.binary.clone().into()]);
+        Self::new(program.as_ref(), own.chain(self.arguments.clone()).collect(), self.log.clone())
+    }
+
     /// Makes it give way when the cores are all busy.
     pub(crate) fn set_niceness(&mut self, niceness: i32) {
         self.niceness = niceness;

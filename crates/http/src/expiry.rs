@@ -7,9 +7,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use headwater_threads::blocking;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 
 use crate::shown_chain::shown_chain;
 use crate::{ServiceUrl, names};
@@ -137,8 +137,7 @@ impl Dependency {
         let shown = join_all(addresses.into_iter().map(|it| shown_chain(&self.url, it))).await;
         let ca_file = self.ca_file.clone();
         // The file's disk may hang, and this thread has other work.
-        let trusted =
-            spawn_blocking(move || ca_file.as_deref().map(links_in)).await?.transpose()?;
+        let trusted = blocking(move || ca_file.as_deref().map(links_in)).await.transpose()?;
         let end = |chain: Result<Vec<_>>| Expiry::of_chain(links(&chain?)?, trusted.as_deref());
         let shown = shown.into_iter().flat_map(end).min().context("it showed no certificate")?;
         Ok(shown.min(trusted.map_or(Ok(shown), |all| Expiry::of_authorities(&all))?))

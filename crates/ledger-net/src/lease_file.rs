@@ -9,8 +9,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use headwater_lookout::{Lookout, Renewal, Sighting, Stamp};
+use headwater_threads::blocking;
 use tokio::sync::watch;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 
 use crate::ledger_thread;
 
@@ -73,7 +74,7 @@ async fn write_each(
     while renewals.changed().await.is_ok() {
         let Some(lease) = boot.clone().zip(*renewals.borrow_and_update()) else { continue };
         let path = path.clone();
-        let _ = spawn_blocking(move || write(&path, &lease)).await;
+        let _ = blocking(move || write(&path, &lease)).await;
     }
 }
 

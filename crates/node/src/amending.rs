@@ -12,8 +12,8 @@ use headwater_head::{Event, Incarnation, NodeKeys};
 use headwater_ledger_net::LedgerClient;
 use headwater_release::words::{Call, Question};
 use headwater_server::Preparation;
+use headwater_threads::blocking;
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
 
 use crate::config::Directory;
 use crate::driver::Inputs;
@@ -183,7 +183,7 @@ impl Preparer {
         let present = known.through(next.edition().saturating_sub(1));
         next.check_alone().context("the manifest is wrong")?;
         next.may_replace(&present).context("the manifest cannot replace the head's")?;
-        let setup = spawn_blocking(move || Setup::load(&path)).await??;
+        let setup = blocking(move || Setup::load(&path)).await?;
         self.membership.drop_keys_not_in(&setup);
         crate::require_new_keys_unused(&self.ledger, &next).await?;
         let issued = self.ledger.units().await.context("the main ledger")?;

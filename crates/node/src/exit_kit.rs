@@ -12,8 +12,8 @@ use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
 use headwater_store::{ReadOnlyDisk, Summary, read_log_in_steps};
+use headwater_threads::blocking;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -123,14 +123,14 @@ impl KitFile {
                 }
                 read => read,
             };
-            self.rank = spawn_blocking(read).await??.map(|kit| kit.certificate.rank());
+            self.rank = blocking(read).await?.map(|kit| kit.certificate.rank());
             self.unread_since = None;
         }
         let rank = Some(certificate.rank());
         let kit = ExitKit::of(&self.membership.manifest.borrow(), certificate);
         if let Some(kit) = kit.filter(|_| rank > self.rank) {
             let path = self.path.clone();
-            spawn_blocking(move || kit.write(&path)).await??;
+            blocking(move || kit.write(&path)).await?;
             self.rank = rank;
         }
         Ok(())

@@ -17,9 +17,9 @@ use headwater_ledger_net::{
 };
 use headwater_release::{Image, Staging};
 use headwater_server::{Backend, Call};
+use headwater_threads::blocking;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::info;
 
@@ -140,7 +140,7 @@ async fn start(
     }
     let tower = checked_tower(&config)?;
     let kit = config.data.join(headwater_files::KIT_FILE);
-    let has_kit = spawn_blocking(move || kit.exists()).await?;
+    let has_kit = blocking(move || kit.exists()).await;
     // A member with an exit kit has signed already, and its restart must not wait for the ledger.
     if !has_kit {
         // It would blame the disk for a slow ledger.
@@ -162,7 +162,7 @@ async fn start(
 
     let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
-    let opening = spawn_blocking({
+    let opening = blocking({
         let (config, membership, inputs) = (config.clone(), membership.clone(), inputs.clone());
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
@@ -181,7 +181,7 @@ async fn start(
         order: None,
     };
     let (kit_file, stored) =
-        crate::opening::serve_meanwhile(&server, &mut waiting, opening).await??;
+        crate::opening::serve_meanwhile(&server, &mut waiting, opening).await?;
     let order = waiting.order;
     let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
     if let Some(bucket) = bucket {
@@ -193,7 +193,7 @@ async fn start(
             ledger.clone(),
         )?;
     }
-    fill_from_aside(&stored.db, membership.manifest.subscribe())?;
+    fill_from_aside(&stored.db, membership.manifest.subscribe());
     // A group's node has its mates, and its log may be ahead of what they have agreed.
     let had_errors = config.group.is_none() && (kit_file.is_unread() || stored.summary.is_damaged);
     let plain_cursors_until =

@@ -9,6 +9,7 @@ use headwater_format::{Address, Asset, Entry, EntryId, PublicKey, Unit};
 use headwater_head::{Condition, ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
+use headwater_threads::blocking;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tracing::info;
@@ -67,7 +68,7 @@ async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
     };
     let path = backend.data_dir.join(Payout::file_name(payout.unit.as_ref().map(|it| &*it.code)));
     let file = path.display().to_string();
-    tokio::task::spawn_blocking(move || payout.write(&path)).await??;
+    blocking(move || payout.write(&path)).await?;
     info!(file, amount, "wrote the payout by account");
     Ok(())
 }

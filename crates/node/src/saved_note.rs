@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use headwater_files::{Readers, make_way, read_json, replace};
 use headwater_http::retry::jittered;
+use headwater_threads::blocking;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 const FILE: &str = "saved-through";
@@ -21,7 +21,7 @@ pub async fn keep_fresh(data: PathBuf, mut saved: watch::Receiver<u64>) {
     while let Ok(number) = saved.wait_for(|&it| it != noted).await.map(|it| *it) {
         let path = data.join(FILE);
         // The kit and the log report a disk that fails.
-        if let Ok(Ok(())) = spawn_blocking(move || write(&path, number)).await {
+        if blocking(move || write(&path, number)).await.is_ok() {
             noted = number;
         }
         let has_ended = timeout(jittered(WRITE_INTERVAL), saved.wait_for(|_| false)).await.is_ok();
@@ -40,7 +40,7 @@ fn write(path: &Path, number: u64) -> Result<()> {
 pub async fn read(data: &Path) -> u64 {
     loop {
         let path = data.join(FILE);
-        if let Ok(Ok(number)) = spawn_blocking(move || read_json(&path)).await {
+        if let Ok(number) = blocking(move || read_json(&path)).await {
             return number;
         }
         sleep(READ_INTERVAL).await;

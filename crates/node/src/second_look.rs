@@ -8,9 +8,9 @@ use std::time::Duration;
 use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::Event;
+use headwater_threads::blocking;
 use headwater_tower::Best;
 use tokio::sync::{Mutex, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::driver::Inputs;
@@ -46,7 +46,7 @@ impl Folder {
                 {
                     let (folder, known, found) = (self.clone(), known(), found.clone());
                     let turn = timeout(TURN_PATIENCE, turn.lock()).await;
-                    let _ = spawn_blocking(move || folder.read(kit, &known, &found)).await;
+                    blocking(move || folder.read(kit, &known, &found)).await;
                     drop(turn);
                     sleep(PAUSE).await;
                 }

@@ -41,7 +41,7 @@ pub fn open(
             None => _ = inputs.blocking_send(Event::FoundOnDisk(Arc::new(certificate)).into()),
         }
     }
-    let history = history::spawn(&db, &config.history)?;
+    let history = history::spawn(&db, &config.history);
     // What the start has read may not be durable yet, so the member must hear this before it signs.
     let failure = log.append(&[]).err().map(|error| Event::LogFailed(error.to_string()));
     let has_log_failed = failure.map(|event| inputs.blocking_send(event.into()).ok()).is_some();

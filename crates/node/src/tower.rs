@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
 use headwater_http::{Endpoints, Token};
+use headwater_threads::blocking;
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -32,7 +33,7 @@ pub fn endpoints(config: &TowerConfig) -> Result<Endpoints> {
 /// For a single question.
 pub async fn client_for(config: &TowerConfig) -> Result<TowerClient> {
     let config = config.clone();
-    tokio::task::spawn_blocking(move || client(&config, &endpoints(&config)?)).await?
+    blocking(move || client(&config, &endpoints(&config)?)).await
 }
 
 /// Made for each connection, so that a new token or CA file needs no restart.
@@ -67,7 +68,7 @@ async fn converse(
     retry: &mut Retry,
 ) -> Result<()> {
     let (config, shared) = (config.clone(), endpoints.clone());
-    let tower = tokio::task::spawn_blocking(move || client(&config, &shared)).await??;
+    let tower = blocking(move || client(&config, &shared)).await?;
     let (mut connection, mut obstacle) = (tower.connect().await?, None);
     let (at, mut ready) = (endpoints.first().await, Instant::now());
     loop {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Found, Readers, pretty_json, read_json, remove, replace};
 use headwater_format::SecretKey;
-use tokio::task::spawn_blocking;
+use headwater_threads::blocking;
 
 use crate::words::Agreement;
 use crate::{Image, Program, Release, tries};
@@ -151,7 +151,7 @@ impl Folder {
             )
         };
         // Those that have gone over tell this process again.
-        let found = spawn_blocking(find).await.ok()?.inspect_err(|why| {
+        let found = blocking(find).await.inspect_err(|why| {
             tracing::error!(
                 "cannot tell whether the head has gone over to a later release: {why:#}"
             );
@@ -166,7 +166,7 @@ impl Folder {
             image.check_start().await.map(|()| image)
         };
         let (image, folder) = (checked.await.inspect_err(complain).ok()?, self.0.clone());
-        if spawn_blocking(move || tries::count(&folder)).await.ok()? {
+        if blocking(move || tries::count(&folder)).await {
             tracing::error!(
                 "release {} keeps failing to start, so this one guards before the next try",
                 program.release

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::SecretKey;
+use headwater_threads::blocking;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::{Program, Release};
@@ -42,7 +42,7 @@ impl Image {
             program.mark(&bytes, &fuel_keys)?;
             Ok(Self { memory: sealed(&bytes).ok(), ..Self::of_file(program.path) })
         };
-        spawn_blocking(load).await?
+        blocking(load).await
     }
 
     pub(crate) fn of_file(path: PathBuf) -> Self {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use headwater_format::SecretKey;
+use headwater_threads::blocking;
 use tokio::sync::{Mutex, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::tries::{self, Probation};
@@ -78,7 +78,7 @@ impl Staging {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Result<T> {
         let this = self.clone();
-        Ok(spawn_blocking(move || work(&this)).await?)
+        Ok(blocking(move || work(&this)).await)
     }
 
     async fn keep_looking(self: Arc<Self>) -> Result<()> {

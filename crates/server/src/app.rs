@@ -9,6 +9,7 @@ use headwater_format::{Account, Address, Answer, Certificate, HeadId, TransferId
 use headwater_head::{Failure, ReadValue, Reply, Request, Void};
 use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::{Database, old_reads_of_this_thread};
+use headwater_threads::blocking;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -216,14 +217,14 @@ impl App {
     ) -> Result<T> {
         let (own_turn, common_turn) = self.budgets.of_caller().thread().await;
         let (pace, db) = (self.pace.clone(), self.backend.db.clone());
-        let working = tokio::task::spawn_blocking(move || {
+        let working = blocking(move || {
             let (_turn, began, before) = (common_turn, Instant::now(), old_reads_of_this_thread());
             let done = work();
             (done, (old_reads_of_this_thread() > before).then(|| began.elapsed()))
         });
         // A task of its own, so that the token rests also if its client leaves.
         let resting = tokio::spawn(async move {
-            let ((done, cost), _turn) = (working.await.map_err(|_| Problem::stopping())?, own_turn);
+            let ((done, cost), _turn) = (working.await, own_turn);
             pace.pay(cost.unwrap_or_default(), &db).await;
             done
         });

@@ -12,7 +12,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use headwater_api::{ErrorCode, Membership};
 use headwater_head::{Failure, Reply, last_before_agreement};
-use tokio::task::spawn_blocking;
+use headwater_threads::blocking;
 use tokio::time::timeout;
 
 use crate::app::App;
@@ -35,11 +35,11 @@ impl App {
     /// For a firm that has left. On an old or new disk it lacks rounds, and nobody sends it those.
     pub async fn stops_short_of_leaving(&self, saved: u64) -> bool {
         let db = self.backend.db.clone();
-        let check = spawn_blocking(move || {
+        let check = blocking(move || {
             saved == 0 || last_before_agreement(&db, saved).is_ok_and(|it| it == saved)
         });
         // The status must not wait for a disk, and tells of a slow one by itself.
-        self.is_exposed() && matches!(timeout(DISK_PATIENCE, check).await, Ok(Ok(true)))
+        self.is_exposed() && matches!(timeout(DISK_PATIENCE, check).await, Ok(true))
     }
 
     /// A horizon reaches no further than [`App::saved`].

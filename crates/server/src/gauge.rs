@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use headwater_api::{DiskSpace, HistoryStatus, Status};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_store::Database;
-use tokio::{task::spawn_blocking, time::timeout};
+use headwater_threads::blocking;
+use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -39,9 +40,9 @@ impl Gauge {
     pub async fn read(&self) -> (Option<DiskSpace>, HistoryStatus) {
         let measuring = async {
             let source = self.source.clone().lock_owned().await;
-            spawn_blocking(move || measure(&source.0, &source.1)).await.ok()
+            blocking(move || measure(&source.0, &source.1)).await
         };
-        let measured = timeout(PATIENCE, measuring).await.ok().flatten();
+        let measured = timeout(PATIENCE, measuring).await.ok();
         let mut last = self.last_history.lock().unwrap_or_else(PoisonError::into_inner);
         let (disk, why) = match measured {
             Some((disk, Ok(history))) => {

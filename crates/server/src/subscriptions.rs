@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use headwater_store::{Database, Topic};
+use headwater_threads::blocking;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
@@ -65,8 +66,7 @@ async fn serve(
             continue;
         };
         let db = db.clone();
-        let named =
-            tokio::task::spawn_blocking(move || last_named(&db, first..=last)).await.ok()?;
+        let named = blocking(move || last_named(&db, first..=last)).await;
         waiting.retain(|Subscriber { topics, next, .. }| {
             let from = next.load(Relaxed);
             let is_quiet = |topic| named.as_ref().is_some_and(|it| it.get(topic) < Some(&from));

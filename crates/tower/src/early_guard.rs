@@ -7,8 +7,9 @@ use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::{Certificate, Manifest, SecretKey};
 use headwater_guard::supersedes;
 use headwater_ledger_net::{LedgerClient, ledger_thread};
+use headwater_threads::blocking;
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::{Best, KnownManifest, guard_alone, stored_certificate};
@@ -52,7 +53,7 @@ async fn keep_reading(read: Read, data: &Path, known: &KnownManifest, found: &wa
     loop {
         let manifest = &known.get();
         let of = (data.to_owned(), manifest.clone());
-        if let Ok(Some(certificate)) = spawn_blocking(move || read(&of.0, &of.1)).await {
+        if let Some(certificate) = blocking(move || read(&of.0, &of.1)).await {
             found.send_if_modified(|best| {
                 let is_higher = supersedes(&certificate, best.as_deref(), manifest) == Ok(true);
                 if is_higher {

@@ -115,7 +115,7 @@ async fn answer_contacts(mut socket: Served, sentry: &Arc<Sentry>) -> Result<Inf
             }
         };
         let (reply, _) = tokio::select! {
-            compared = sentry.clone().answer(contact) => compared??,
+            compared = sentry.clone().answer(contact) => compared?,
             error = read_on => return Err(error),
         };
         timeout(LONGEST_SILENCE, socket.send(Message::Binary(encode(&reply).into()))).await??;
@@ -146,7 +146,6 @@ async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (Status
     let contact = Contact::of(certificate);
     let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
     let compared = sentry.answer(contact).await;
-    let compared = compared.map_err(|_| unavailable("the watchtower is stopping".into()))?;
     match compared.map_err(|why| unavailable(format!("its disk fails: {why:#}")))? {
         (_, Err(NotStored::Unwanted(why))) => {
             Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))

@@ -8,9 +8,9 @@ use headwater_format::{Certificate, HeadId, HeadView, Manifest, PublicKey};
 use headwater_guard::{Guard, Unwanted, reserve_amount};
 use headwater_ledger_net::{Lookout, now};
 use headwater_marks::{Contact, Reply};
+use headwater_threads::blocking;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::task::{JoinError, spawn_blocking};
 
 use crate::vault::{Folder, Vault};
 use crate::{Best, KnownManifest, describe};
@@ -116,7 +116,7 @@ impl Sentry {
     }
 
     /// Returns once all that `contact` adds is on disk. A watchtower that is not ready stores too.
-    pub async fn answer(self: Arc<Self>, contact: Contact) -> Result<Compared, JoinError> {
+    pub async fn answer(self: Arc<Self>, contact: Contact) -> Compared {
         let turn = self.turn.clone().try_lock_owned();
         // A write that begins at once takes the certificate itself.
         if turn.is_err() || self.vault.get().is_none() {
@@ -126,7 +126,7 @@ impl Sentry {
             Ok(turn) => turn,
             Err(_) => self.turn.clone().lock_owned().await,
         };
-        spawn_blocking(move || (self.compare(&contact), turn).0).await
+        blocking(move || (self.compare(&contact), turn).0).await
     }
 
     fn compare(&self, contact: &Contact) -> Compared {

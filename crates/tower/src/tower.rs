@@ -15,8 +15,8 @@ use headwater_http::retry::Retry;
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch_fuel_key};
 use headwater_release::{Duty, Image, Release, Staging};
+use headwater_threads::blocking;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::follow::keep_guard;
@@ -149,8 +149,7 @@ async fn keep_folder_current(sentry: &Arc<Sentry>, kit: &KitFile) {
 async fn take_up_kit(sentry: &Arc<Sentry>, kit_path: &Path) {
     loop {
         let (sentry, path) = (sentry.clone(), kit_path.to_owned());
-        if let Ok(Ok(true)) =
-            spawn_blocking(move || ExitKit::read(&path).map(|it| sentry.take_up(it))).await
+        if let Ok(true) = blocking(move || ExitKit::read(&path).map(|it| sentry.take_up(it))).await
         {
             return;
         }
@@ -160,7 +159,7 @@ async fn take_up_kit(sentry: &Arc<Sentry>, kit_path: &Path) {
 
 async fn open_vault(sentry: &Arc<Sentry>) -> Result<()> {
     let sentry = sentry.clone();
-    spawn_blocking(move || sentry.open_vault().map(drop)).await?
+    blocking(move || sentry.open_vault().map(drop)).await
 }
 
 async fn write_kit(sentry: &Arc<Sentry>, file: &KitFile) -> Result<()> {
@@ -184,5 +183,5 @@ async fn write_kit(sentry: &Arc<Sentry>, file: &KitFile) -> Result<()> {
         }
         sentry.kit().map_or(Ok(()), |kit| kit.write(&path))
     };
-    spawn_blocking(write).await?
+    blocking(write).await
 }

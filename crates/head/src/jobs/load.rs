@@ -1,7 +1,7 @@
 //! Rebuilds a member's state from its newest usable checkpoint and its log.
 
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::{io, thread};
 
 use headwater_format::{CheckpointRef, Chunk, Manifest, Round};
@@ -244,15 +244,20 @@ fn found<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
     read.or_else(|error| if is_lost(&error) { Ok(None) } else { Err(error) })
 }
 
-/// A second thread reads while the first uses what was read.
+/// A second thread reads while the first uses what was read. If none can start, the first does both.
 pub(super) fn read_ahead<T: Send, R>(
     reads: impl Iterator<Item = T> + Send,
-    use_all: impl FnOnce(mpsc::IntoIter<T>) -> R,
+    use_all: impl FnOnce(&mut (dyn Iterator<Item = T> + Send)) -> R,
 ) -> R {
+    let reads = Mutex::new(reads);
+    let lock = || reads.lock().expect("only one thread takes it");
     thread::scope(|scope| {
         let (sender, items) = mpsc::sync_channel(READ_AHEAD_ITEMS);
-        scope.spawn(move || reads.into_iter().try_for_each(|item| sender.send(item)));
-        use_all(items.into_iter())
+        let read_all = move || lock().try_for_each(|item| sender.send(item));
+        match thread::Builder::new().spawn_scoped(scope, read_all) {
+            Ok(_) => use_all(&mut items.into_iter()),
+            Err(_) => use_all(&mut std::iter::from_fn(|| lock().next())),
+        }
     })
 }
 

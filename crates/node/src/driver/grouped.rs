@@ -43,7 +43,7 @@ impl Driver {
             group::Effect::Measure => self.handle_in_group(group::Event::Used(work::usage())),
             group::Effect::Work { processor_us, within_us } => {
                 let inputs = inputs.clone();
-                self.outlets.pools.peer_disk.spawn_blocking(move || {
+                self.outlets.pools.peer_disk.spawn(move || {
                     if work::can_get(processor_us, within_us) {
                         _ = inputs.blocking_send(Input::Group(group::Event::Worked));
                     }

@@ -6,6 +6,7 @@ use headwater_format::{Manifest, PublicKey};
 use headwater_http::retry::Backoff;
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Database;
+use headwater_threads::blocking;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
@@ -19,7 +20,7 @@ pub async fn allow_new_store(db: Database, ledger: LedgerClient, seat: Manifest,
             Ok(Some(head)) if has_firm(&head.newest_manifest()) => return,
             Ok(Some(_)) => {
                 let db = db.clone();
-                let _ = tokio::task::spawn_blocking(move || db.mark_as_first()).await;
+                let _ = blocking(move || db.mark_as_first()).await;
             }
             Ok(None) | Err(_) => {}
         }

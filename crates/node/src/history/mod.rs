@@ -14,6 +14,7 @@ use std::{fmt, io, mem::take, sync::Arc, thread};
 
 use headwater_format::Manifest;
 use headwater_store::{Backlog, Database};
+use headwater_threads::Pool;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -23,7 +24,7 @@ pub use config::HistoryConfig;
 pub(crate) use joining::allow_new_store;
 pub(crate) use offsite::use_bucket;
 
-use crate::{clock, threads};
+use crate::clock;
 
 /// Each step then has a few rounds to write.
 const WRITE_PAUSE: Duration = Duration::from_millis(20);
@@ -39,7 +40,7 @@ const UNWRITABLE: &str = "history cannot be written";
 const LONGEST_ASIDE_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Returns what to notify when the log has grown.
-pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Notify>> {
+pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> Arc<Notify> {
     let (keep_ms, mut next_look) = (config.keep_ms(), Instant::now());
     let expire = move |db: &Database| {
         keep_ms.inspect(|keep_ms| db.expire_history(clock::now().wall_ms, *keep_ms));
@@ -72,8 +73,8 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Not
             }
         }
         db.tidy_history()
-    })?;
-    repeat(db, "balances", TIDY_PAUSE, balances::keep_some())?;
+    });
+    repeat(db, "balances", TIDY_PAUSE, balances::keep_some());
     repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
 }
 
@@ -81,7 +82,7 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Not
 pub(crate) fn fill_from_aside(
     db: &Database,
     manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
-) -> io::Result<()> {
+) {
     let (mut next_try, mut pause) = (Instant::now(), LOOK_AROUND);
     let step = move |db: &Database| {
         if db.newest_hole().is_none() {
@@ -93,7 +94,7 @@ pub(crate) fn fill_from_aside(
         }
         Ok(Backlog::None)
     };
-    repeat(db, "aside", TIDY_PAUSE, step).map(drop)
+    repeat(db, "aside", TIDY_PAUSE, step);
 }
 
 /// Has a thread only while there is work.
@@ -102,30 +103,33 @@ fn repeat(
     name: &'static str,
     pause: Duration,
     mut step: impl FnMut(&Database) -> io::Result<Backlog> + Send + 'static,
-) -> io::Result<Arc<Notify>> {
-    let (db, pool, bell) = (db.clone(), threads::on_demand(name)?, Arc::new(Notify::new()));
+) -> Arc<Notify> {
+    let (db, pool, bell) = (db.clone(), Pool::new(name, 1), Arc::new(Notify::new()));
+    let own_pool = pool.clone();
     let mut work_off = move || {
         loop {
             let stepped = step(&db);
             report(&db, name, UNWRITABLE, stepped.as_ref().err());
             match stepped? {
+                Backlog::None => return io::Result::Ok(Backlog::None),
+                left if own_pool.must_give_way() => return Ok(left),
                 Backlog::Large => {}
                 Backlog::Some => thread::sleep(pause),
-                Backlog::None => return io::Result::Ok(()),
             }
         }
     };
     let rung = bell.clone();
     tokio::spawn(async move {
-        while let Ok((result, again)) = pool.spawn_blocking(move || (work_off(), work_off)).await {
-            work_off = again;
-            if result.is_ok() {
+        loop {
+            let result;
+            (result, work_off) = pool.run(move || (work_off(), work_off)).await;
+            if let Ok(Backlog::None) = result {
                 let _ = timeout(LOOK_AROUND, rung.notified()).await;
             }
-            sleep(result.map_or(LOOK_AROUND, |()| pause)).await;
+            sleep(result.map_or(LOOK_AROUND, |_| pause)).await;
         }
     });
-    Ok(bell)
+    bell
 }
 
 /// Keeps a task's error for the status, and logs when it starts and ends.

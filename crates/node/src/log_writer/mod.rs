@@ -16,10 +16,11 @@ use std::task::{Context, Poll, ready};
 use headwater_format::encoded_len;
 use headwater_head::Event;
 use headwater_store::{Log, Record};
-use tokio::runtime::Runtime;
+use headwater_threads::Pool;
 use tokio::sync::{Notify, mpsc};
 use tracing::{info, warn};
 
+use self::ring::Ended;
 pub use self::ring::{Submitter, Tray};
 use crate::clock::mono_us;
 
@@ -57,9 +58,9 @@ pub struct LogWriter {
     has_failed: bool,
     /// What to do, and when, if no records come. After a failure, even if some do.
     next: Option<(Chore, u64)>,
-    /// None once the kernel has refused.
+    /// None once the ring has proved useless.
     tray: Option<Tray>,
-    thread: &'static Runtime,
+    thread: Pool,
     give_back: mpsc::UnboundedSender<Returned>,
     returns: mpsc::UnboundedReceiver<Returned>,
     history: Arc<Notify>,
@@ -76,7 +77,7 @@ impl LogWriter {
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
             tray: Some(tray),
-            thread: crate::threads::on_demand("log")?,
+            thread: Pool::new("log", 1),
             give_back,
             returns,
             history,
@@ -107,8 +108,7 @@ impl LogWriter {
             && log.is_one_write(&records)
             && let Some(write) = log.begin_append(&std::mem::take(&mut records))
         {
-            // A write that was given up for an error of the ring's own may have ended since.
-            *tray.open() = ring::Contents { write: Some(write), result: None };
+            tray.open().write = Some(write);
             self.place = Place::Submitted(log);
         } else {
             self.lend(log, chore, records);
@@ -117,7 +117,7 @@ impl LogWriter {
 
     fn lend(&self, mut log: Box<Log>, chore: Chore, records: Vec<Record>) {
         let give_back = self.give_back.clone();
-        self.thread.spawn_blocking(move || {
+        self.thread.spawn(move || {
             let result = match chore {
                 Chore::Append => log.append(&records),
                 Chore::Close => log.write_closing_frame(),
@@ -159,16 +159,12 @@ impl LogWriter {
                 (chore, ready!(self.returns.poll_recv(cx)).expect("a panic aborts the process"))
             }
             (Place::Submitted(_), Some(tray)) => {
-                let Some(result) = tray.open().result.take() else { return Poll::Pending };
+                let Some(ended) = tray.open().result.take() else { return Poll::Pending };
                 let mut log = self.take_log(Chore::Append);
-                if let Err(error) = &result
-                    && error.kind() == ring::REFUSED
-                {
-                    info!(%error, "io_uring cannot be used here, so a thread writes the log");
-                    self.tray = None;
-                    self.lend(log, Chore::Append, Vec::new());
+                let Ended::Written(result) = ended else {
+                    self.write_without_ring(log, ended);
                     return self.poll_end(cx);
-                }
+                };
                 let result = log.end_append(result);
                 (Chore::Append, (log, result))
             }
@@ -176,6 +172,24 @@ impl LogWriter {
         };
         self.place = Place::Here(log);
         Poll::Ready(self.on_ended(chore, result))
+    }
+
+    /// The disk has not failed, so the member need not hear of it.
+    fn write_without_ring(&mut self, mut log: Box<Log>, ended: Ended) {
+        match ended {
+            Ended::Written(_) | Ended::PutOff => {}
+            Ended::Refused(error) => {
+                info!(%error, "io_uring cannot be used here, so a thread writes the log");
+                self.tray = None;
+            }
+            Ended::Lost(error) => {
+                warn!(%error, "io_uring has failed, so a thread writes the log from now on");
+                self.tray = None;
+                // The records go to a fresh segment, where a late write cannot undo later ones.
+                let _ = log.end_append(Err(error));
+            }
+        }
+        self.lend(log, Chore::Append, Vec::new());
     }
 
     fn on_ended(&mut self, chore: Chore, result: io::Result<()>) -> Vec<Event> {

@@ -12,15 +12,43 @@ use compio_driver::op::WriteAt;
 use compio_driver::{Key, Proactor, PushEntry};
 use headwater_store::DurableWrite;
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::Errno;
 use tokio::io::unix::AsyncFd;
 
 use crate::clock::watch_readable;
 use crate::voting_thread::Errands;
 
-/// The kernel or the file system takes no such write, and has written nothing.
-pub const REFUSED: ErrorKind = ErrorKind::InvalidInput;
 /// For a kernel that is short of memory.
 const SUBMIT_PAUSE: Duration = Duration::from_millis(1);
+const SUBMIT_TRIES: usize = 100;
+
+pub(super) enum Ended {
+    /// The disk's own answer.
+    Written(io::Result<()>),
+    /// The kernel could start no thread for it just now, and has dropped it.
+    PutOff,
+    /// The kernel or the file system takes no such write, and has written nothing.
+    Refused(io::Error),
+    /// The ring itself has failed, so the write may be made at any time, or never.
+    Lost(io::Error),
+}
+
+impl Ended {
+    fn of(written: io::Result<usize>, length: usize) -> Self {
+        match written {
+            Ok(written) if written < length => {
+                Self::Written(Err(io::Error::other("the disk took only part of a write")))
+            }
+            Err(it) if it.kind() == ErrorKind::InvalidInput => Self::Refused(it),
+            Err(it)
+                if matches!(Errno::from_io_error(&it), Some(Errno::CANCELED | Errno::AGAIN)) =>
+            {
+                Self::PutOff
+            }
+            written => Self::Written(written.map(drop)),
+        }
+    }
+}
 
 /// Where the member leaves a write for its own thread to submit, and finds the result.
 #[derive(Clone, Default)]
@@ -29,7 +57,7 @@ pub struct Tray(Arc<Mutex<Contents>>);
 #[derive(Default)]
 pub(super) struct Contents {
     pub write: Option<DurableWrite>,
-    pub result: Option<io::Result<()>>,
+    pub result: Option<Ended>,
 }
 
 impl Tray {
@@ -48,14 +76,22 @@ impl Submitter {
     pub fn new(tray: Tray) -> Self {
         Self { tray, ring: None }
     }
+
+    fn end(&mut self, ended: Ended) {
+        if let Ended::Lost(_) = ended {
+            // The kernel may yet read the write's bytes, so those must never be freed.
+            std::mem::forget(self.ring.take());
+        }
+        self.tray.open().result = Some(ended);
+    }
 }
 
 impl Errands for Submitter {
     type Errand = DurableWrite;
 
     fn report(&mut self, cx: &mut Context) {
-        if let Some(Poll::Ready(result)) = self.ring.as_mut().map(|ring| ring.poll_end(cx)) {
-            self.tray.open().result = Some(result);
+        if let Some(Poll::Ready(ended)) = self.ring.as_mut().map(|ring| ring.poll_end(cx)) {
+            self.end(ended.unwrap_or_else(Ended::Lost));
         }
     }
 
@@ -64,10 +100,11 @@ impl Errands for Submitter {
     }
 
     fn run(&mut self, write: DurableWrite) {
-        match self.ring.take().map_or_else(Ring::new, Ok) {
-            Ok(ring) => self.ring.insert(ring).submit(write),
-            Err(error) => self.tray.open().result = Some(Err(io::Error::new(REFUSED, error))),
-        }
+        let failure = match self.ring.take().map_or_else(Ring::new, Ok) {
+            Ok(ring) => self.ring.insert(ring).submit(write).err().map(Ended::Lost),
+            Err(error) => Some(Ended::Refused(error)),
+        };
+        failure.into_iter().for_each(|it| self.end(it));
     }
 }
 
@@ -91,16 +128,21 @@ impl Ring {
         ring.reap().map(|()| ring)
     }
 
-    fn submit(&mut self, DurableWrite { file, offset, blocks }: DurableWrite) {
+    fn submit(&mut self, DurableWrite { file, offset, blocks }: DurableWrite) -> io::Result<()> {
         self.length = blocks.as_ref().len();
         let write = self.proactor.push(WriteAt::new(file, offset, Bytes::from_owner(blocks)));
         self.write = Some(write.map_ready(|ended| ended.0));
-        while self.proactor.flush() {
+        for _ in 0..SUBMIT_TRIES {
+            // It says true for any error, without telling which.
+            if !self.proactor.flush() {
+                return Ok(());
+            }
             std::thread::sleep(SUBMIT_PAUSE);
         }
+        self.reap().and(Err(io::Error::other("the kernel takes no write")))
     }
 
-    fn poll_end(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_end(&mut self, cx: &mut Context) -> Poll<io::Result<Ended>> {
         loop {
             let write = match self.write.take() {
                 Some(PushEntry::Pending(key)) => self.proactor.pop(key).map_ready(|ended| ended.0),
@@ -108,12 +150,7 @@ impl Ring {
                 None => return Poll::Pending,
             };
             match write {
-                PushEntry::Ready(Ok(written)) if written < self.length => {
-                    return Poll::Ready(Err(io::Error::other(
-                        "the disk took only part of a write",
-                    )));
-                }
-                PushEntry::Ready(result) => return Poll::Ready(result.map(drop)),
+                PushEntry::Ready(it) => return Poll::Ready(Ok(Ended::of(it, self.length))),
                 pending => self.write = Some(pending),
             }
             ready!(self.bell.poll_read_ready(cx))?.clear_ready();

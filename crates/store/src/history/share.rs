@@ -40,11 +40,11 @@ pub struct Share {
 
 impl Database {
     /// [`Database::write_history`], which also starts threads if it is far behind. What one of them
-    /// fails to write falls back to this one, which then reports the error.
+    /// fails to start or write falls back to this one, which then reports the error.
     pub fn write_history_on_threads(&self) -> io::Result<Backlog> {
         // A share that fails is there to take again at once.
         for share in std::iter::from_fn(|| self.take_share()).take(DRAFTS.len()) {
-            thread::Builder::new().name("history-share".into()).spawn(|| share.write())?;
+            let _ = thread::Builder::new().name("history-share".into()).spawn(|| share.write());
         }
         self.write_history()
     }

@@ -22,6 +22,8 @@ use tokio::time::sleep;
 use super::{BETWEEN_SCRUBS, Bucket, LOOK_AROUND, report};
 
 const BLOCKING_THREADS: usize = ERRANDS_AT_ONCE + 8;
+/// An errand holds one while it waits for another. With too few it times out, and is tried again.
+const KEPT_THREADS: usize = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 struct Offsite {
@@ -53,11 +55,9 @@ pub fn use_bucket(
         })?;
     }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime
-        .enable_all()
-        .thread_name("offsite")
-        .max_blocking_threads(BLOCKING_THREADS)
-        .build()?;
+    runtime.enable_all().thread_name("offsite").max_blocking_threads(BLOCKING_THREADS);
+    // The library uses Tokio's pool for a folder.
+    let runtime = headwater_threads::with_kept_threads(&mut runtime, KEPT_THREADS)?;
     // A disk that refuses this makes no part either.
     let _ = db.mark_if_new();
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
@@ -67,7 +67,7 @@ pub fn use_bucket(
         let (db, bucket, runtime) = (db.clone(), bucket.clone(), runtime.handle().clone());
         volumes::Blocking { db, bucket, runtime, is_patient }
     };
-    volumes::keep_tending(blocking(true))?;
+    volumes::keep_tending(blocking(true));
     let (objects, errands) = (Arc::new(blocking(false)), Semaphore::new(ERRANDS_AT_ONCE));
     let offsite =
         Offsite { db: db.clone(), bucket, objects, errands, manifest, ledger, marking, findings };

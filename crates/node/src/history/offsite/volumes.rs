@@ -110,10 +110,10 @@ impl Objects for Blocking {
     }
 }
 
-pub fn keep_tending(objects: Blocking) -> io::Result<()> {
+pub fn keep_tending(objects: Blocking) {
     let db = objects.db.clone();
     let objects: Arc<dyn Objects> = Arc::new(objects);
-    repeat(&db, "volumes", TEND_PAUSE, move |db| db.tend_volumes(&objects)).map(drop)
+    repeat(&db, "volumes", TEND_PAUSE, move |db| db.tend_volumes(&objects));
 }
 
 impl Offsite {
