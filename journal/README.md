@@ -357,6 +357,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A read error passed for a missing file](bugs/read-errors-passed-for-missing-files.md)
 - [Any read error stopped the ledger, and few were mended](bugs/read-errors-stopped-the-ledger.md)
 - [The ledger believed a cache that did not fit its journal](bugs/the-ledger-believed-its-cache.md)
+- [Four assumptions about the disk](bugs/four-assumptions-about-the-disk.md)
 
 ### Answers about a transfer
 
@@ -406,11 +407,12 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A leader with a thin link to one peer stays](bugs/a-thin-link-to-one-peer.md)
 - [A group approved although two nodes lacked the new fuel key](bugs/mates-lacked-the-new-fuel-key.md)
 - [Orders at a deposed leader](bugs/orders-at-a-deposed-leader.md)
+- [An order that was held up undid a later one](bugs/an-order-overtook-a-later-one.md)
 - [A leader that could not read hid its mates' history](bugs/a-leader-that-could-not-read-hid-its-mates-history.md)
 - [Clients' calls kept a group from closing](bugs/calls-kept-a-helpless-leader-in-office.md)
 - [Equally slow nodes passed the lead back and forth](bugs/equally-slow-nodes-pass-the-lead.md)
 - [Followers showed stale approvals](bugs/followers-showed-stale-approvals.md)
-- [A wiped follower stays halted](bugs/a-wiped-follower-stays-halted.md)
+- [A wiped follower stayed halted](bugs/a-wiped-follower-stays-halted.md)
 
 ### History and catching up
 
@@ -473,6 +475,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A store whose history started late had no checkpoint](bugs/a-store-that-started-late-had-no-checkpoint.md)
 - [One damaged checkpoint in a store hid its sound copies](bugs/one-damaged-checkpoint-hid-its-copies.md)
 - [A later checkpoint stopped a move](bugs/a-later-checkpoint-stopped-a-move.md)
+- [Deletes in a bucket with versioning only hid their objects](bugs/deletes-that-only-hid.md)
+- [Lists that never ended](bugs/lists-that-never-ended.md)
 
 ### Amendments and trades
 

@@ -21,9 +21,10 @@ So a cut link mostly holds a question, and an order whose caller hangs up meanwh
 `upgrade stage` and `upgrade take-back` go to no member, so they take a lock in the folder.
 
 **Wrong guesses.** We gave a leader's own orders the 2.5 s that a copy on a link gets. A group that was refilling a follower then refused them, as its term took longer to confirm.
+We let any later order void a close. In seed 1000000289 an operator kept retiring a lost node meanwhile, and the head stayed open. So orders about machines now void no close.
 And a reading of the clock dates an order only to within a round trip. The earliest date would refuse an order that follows another's answer at once, so it gets the latest, up to 100 ms.
 
 **Cost.** One more request for a command, and one more round trip at a follower. An order that meets an election must be given again.
 Two orders that are given at different nodes within one round trip may take effect in either order, and each caller is told what happened to its own.
 
-**Tests.** `late_orders` in the simulator, with five mutants, and `orders` in the server's tests.
+**Tests.** `late_orders` in the simulator, with six mutants, and `orders` in the server's tests.

@@ -29,6 +29,8 @@ impl Order {
 #[derive(Default)]
 pub(crate) struct Orders {
     latest: Option<Order>,
+    /// Not those about a group's machines, which an operator may give just to get a close through.
+    latest_on_head: Option<Order>,
 }
 
 impl Orders {
@@ -36,13 +38,23 @@ impl Orders {
         if now_us >= order.until_us && !mutant("obey-a-late-order") {
             return Err(Failure::Void(Void::Late));
         }
-        match self.latest.as_ref().filter(|it| it.given_us > order.given_us) {
-            // A client may send a close to several nodes at once.
-            Some(later) if later.request == order.request => {}
-            Some(_) if mutant("obey-an-overtaken-order") => {}
-            Some(_) => return Err(Failure::Void(Void::Overtaken)),
-            None => self.latest = Some(order.clone()),
+        let is_close = order.request.is_close() && !mutant("void-a-close-for-a-retirement");
+        let rival = if is_close { &self.latest_on_head } else { &self.latest };
+        // A client may send a close to several nodes at once.
+        let overtakes = |it: &Order| it.given_us > order.given_us && it.request != order.request;
+        if rival.as_ref().is_some_and(overtakes) && !mutant("obey-an-overtaken-order") {
+            return Err(Failure::Void(Void::Overtaken));
+        }
+        note(&mut self.latest, order);
+        if !matches!(order.request, Request::HandOver | Request::Retire { .. }) {
+            note(&mut self.latest_on_head, order);
         }
         Ok(())
+    }
+}
+
+fn note(latest: &mut Option<Order>, order: &Order) {
+    if latest.as_ref().is_none_or(|it| it.given_us <= order.given_us) {
+        *latest = Some(order.clone());
     }
 }

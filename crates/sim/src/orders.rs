@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_head::{Failure, Reply, Request, Ticket};
+use headwater_head::{Failure, Reply, Request, Ticket, Void};
 
 use crate::{Fault, Verdict, World};
 
@@ -24,13 +24,13 @@ impl World {
     pub fn order_close(&mut self, node: usize) -> Verdict {
         let asked_us = self.now_us();
         if let Some(Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best })) =
-            self.reply_to(node, Request::Close)?
+            self.last_word(node, Request::Close)?
         {
             if !self.was_left_to_itself(node, asked_us) {
                 self.check_refusal_to_close(node)?;
             }
             self.paths.reach("an order had to name its snapshot");
-            let reply = self.reply_to(node, Request::CloseFrom { least_snapshot: best })?;
+            let reply = self.last_word(node, Request::CloseFrom { least_snapshot: best })?;
             require!(
                 P5,
                 !matches!(reply, Some(Reply::Failed(_))),
@@ -38,6 +38,14 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// Gives it once more if another of the world's operators has overtaken it.
+    fn last_word(&mut self, node: usize, order: Request) -> Verdict<Option<Reply>> {
+        match self.reply_to(node, order.clone())? {
+            Some(Reply::Failed(Failure::Void(Void::Overtaken))) => self.reply_to(node, order),
+            reply => Ok(reply),
+        }
     }
 
     /// An order to close or end, while the world goes on. The operator heeds what a refusal asks for.

@@ -42,6 +42,22 @@ fn an_order_at_a_cut_follower_undoes_no_later_one() {
 }
 
 #[test]
+fn a_close_gives_way_to_a_later_postponement_but_to_no_order_about_machines() {
+    fn close_behind(later: Request) -> Verdict<Option<Reply>> {
+        let (mut world, leader, [one, _], _) = amending_with_no_deposit()?;
+        let held = world.ask_by(one, Request::Close, 500_000).unwrap();
+        world.run_us(200_000)?;
+        world.reply_to(leader, later)?;
+        world.await_reply(one, held)
+    }
+    assert_eq!(close_behind(Request::Postpone { blocks: 9 }), Ok(void(Void::Overtaken)));
+    assert_script_catches("void-a-close-for-a-retirement", || {
+        assert_eq!(close_behind(Request::Retire { node: "none".into() })?, Some(Reply::Accepted));
+        Ok(())
+    });
+}
+
+#[test]
 fn an_election_brings_no_overtaken_order_back() {
     assert_script_catches("obey-an-earlier-terms-order", || {
         let (mut world, old, [one, _], approve) = amending_with_no_deposit()?;
