@@ -16,6 +16,18 @@ async function propose({ me, headwater }, file, ...changes) {
   return ["amend", "approve", file, "--fingerprint", fingerprint];
 }
 
+const listensAt = (firm) => /^listen = "(.*)"/m.exec(readFileSync(firm.config_file, "utf8"))[1];
+
+/** From the keys in the firm's folder. Gives its file. */
+async function makeCard(headwater, firm, headKey, address) {
+  const [card, key] = [inFolder(firm, "card.json"), (name) => inFolder(firm, `${name}.key`)];
+  const { public_key } = JSON.parse(await headwater("keygen", "--show", key("funds"), "--json"));
+  const keys = ["--head-key", key(headKey), "--fuel-key", key("fuel"), "--funds", public_key];
+  await headwater("card", "new", card, "--address", address, ...keys);
+  await headwater("card", "sign", card, "--funds-key", key("funds"));
+  return card;
+}
+
 const isAmended = (member) => async () => {
   const { edition, amendment } = await read(member, "status");
   return edition === 1 && amendment === null;
@@ -101,6 +113,30 @@ test("a member that refuses transfers is never shown as saving", async (context)
   });
 });
 
+test("nor is one that replaces its head key, until that is done", async (context) => {
+  const head = await startHead(context, 2, "--block-ms", "500");
+  const { me, members, headwater, as } = head;
+  await headwater("keygen", inFolder(me, "next.key"));
+  await head.reconfigure((config) => `next_head_key = "next.key"\n${config}`);
+  const card = await makeCard(headwater, me, "next", listensAt(me));
+  const approve = await propose(head, inFolder(me, "next.json"), "--card", card);
+  const page = await open(context, me.status_page);
+  for (const member of members) await as(member)(...approve);
+  await sees(page, "#headline", /^Refusing transfers$/);
+  await assert.rejects(
+    headwater("pay", members[1].address, "1", "--timeout", "1"),
+    /Refusing transfers/,
+  );
+  await head.until(async () => {
+    const isReady = await isUp(me, "readyz");
+    const { amendment, summary } = await read(me, "status");
+    if (amendment?.refuses_transfers) assert.ok(!isReady && summary.tone !== "good");
+    return amendment === null;
+  });
+  await sees(page, "#headline", /^Saving$/);
+  await headwater("pay", members[1].address, "2");
+});
+
 test("a joiner is shown its own amendment, and not the one before", async (context) => {
   const head = await startHead(context, 2, "--block-ms", "200");
   const { me, members, headwater, as } = head;
@@ -115,15 +151,12 @@ test("a joiner is shown its own amendment, and not the one before", async (conte
     await headwater("keygen", inFolder(joiner, `${key}.key`));
   const cards = [];
   for (const firm of [joiner, ...members]) {
-    const [card, key] = [inFolder(firm, "card.json"), (name) => inFolder(firm, `${name}.key`)];
-    const listens =
-      firm === joiner
-        ? address
-        : /^listen = "(.*)"/m.exec(readFileSync(firm.config_file, "utf8"))[1];
-    const { public_key } = JSON.parse(await headwater("keygen", "--show", key("funds"), "--json"));
-    const keys = ["--head-key", key("head"), "--fuel-key", key("fuel"), "--funds", public_key];
-    await headwater("card", "new", card, "--address", listens, ...keys);
-    await headwater("card", "sign", card, "--funds-key", key("funds"));
+    const card = await makeCard(
+      headwater,
+      firm,
+      "head",
+      firm === joiner ? address : listensAt(firm),
+    );
     cards.push(card);
   }
   const next = await propose(head, inFolder(joiner, "manifest.json"), "--card", cards[0]);
