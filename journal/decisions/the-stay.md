@@ -85,12 +85,46 @@ G is derived once, after the signatures, outside the lock.
 `crates/ledger/tests/rules/stays.rs` has a test for each rule, and 23 mutants that each fail one. `lying_stayers.rs` draws histories in which all members but one lie, with that one's stolen head key, under floods, rollbacks and restarts.
 After each step the honest firm has exactly what H gives it, and each of its claims must land in the next block. 1,500 histories of 250 steps passed (`STAY_SEEDS=1500`), and they notice seven of the mutants by themselves.
 
+## Decisions in the member
+
+### A process has one life
+
+| Option | Cost |
+|---|---|
+| The running member turns, as at an amendment | Readers, the history writer, uploads and every cache go by round numbers, and all would have to let go of the undone rounds at one moment. Every flag of a close would need a way back. |
+| **It logs the new life and stops. The next start takes the undone rounds out, before anything reads** | A restart, after a window in which the head has stood still anyway. |
+
+Rule 21 is then one function, `store::next_life::begin`, and rule 20 mostly follows from making a new member. The store knows that it has begun a life by its best certificate's edition, so a backup, or a crash at any step, needs no case of its own.
+The index's files are cut by copying, as nothing could make their kept balances again.
+
+### Where the first design was wrong, or silent
+
+- **G is saved by holds, like any snapshot.** A rule of its own would have saved one exchange of messages, in a head that needs all stayers anyway.
+- **A stay is a new seating, even if all stay.** So no link joins two lives, and no message of the old life reaches the new.
+- **A member that has lost data still owes the ledger a header.** Rule 20 would have ended that, but a backup from the old life may have been put back after it had signed in the new.
+- **A guard offers a plain `Settle` in every fourth block.** A ledger that refuses stays would otherwise keep its money for ever. That `Settle` displaces no stay.
+- **An operator's `close` takes back the order,** whether or not the signature is out. If the stay lands all the same, the member closes the new life.
+- **Pending transfers' dropped inputs are logged ahead of round H + 1.** Afterwards nothing could tell them from entries that are yet to be made. Those transfers are rejected with `owner_left`.
+- **No checkpoint of H is written** (rule 22). The store already keeps all that leads to the ledger's header, so that header is taken to be H until its pages are final. A job rebuilds them, which is seldom needed: most are paid before the stay is final.
+- **A watchtower follows every final stay.** It does not know whose it is, and it credits nobody. Its member signs nothing in the new life until it has followed.
+
+### How it is tested
+
+`sweep 0 --count 1000 --stays` runs real lone members, stores, watchtowers' memories and guards against the real ledger, in heads of 2 to 5 firms, for up to three stays.
+Firms vanish, hide a certificate, close with a stale one, contest in the last block, or never sign. Stayers crash, also within a start, and get empty disks or backups of earlier lives. The ledger rolls back.
+At the end each answer, each snapshot that was shown, and each owner's money must fit the one chain of rounds that leads to the settlement. `crates/sim/src/stays/tests.rs` has a story and a mutant for each rule.
+
+It has one asset, no lists, offers, links or amendments, and no history limit but in one story.
+
 ## What is built
 
 | Rules | Where | State |
 |---|---|---|
 | 1 to 10 | `format`: `stay.rs`, `life.rs`. `ledger`: `lives.rs`, `contract.rs`, `queue.rs`. `ledger-net`: `routes.rs`, `block_page.rs` | Built |
-| 11, 13, 15 | `format`: `Header::end_derived`, `Manifest::takes`. `state`: `stay.rs`, `book/members.rs`, `pages.rs` | Built in the state |
-| 12 | `format`: `Manifest::has_undone` | The check of certificates and receipts |
-| 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. No reader calls `enter` yet |
-| All others | | Not built |
+| 11, 13, 15 | `format`: `Header::end_derived`, `Manifest::takes`. `state`: `stay.rs`, `book/members.rs`, `pages.rs`. `head`: `member/lives.rs`, `intake/logged/orphans.rs` | Built, but for `crates/model` |
+| 12 | `format`: `Manifest::has_undone` | The check of certificates and receipts. No reader drops its cached rounds |
+| 16 to 19 | `head`: `member/lives.rs`, `staying.rs`, `staying/votes.rs`. `guard`: `staying.rs` | Built for a lone node, behind `Request::Stay`, which no route sends |
+| 20, 21 | `store`: `next_life.rs`, `history/undone.rs`. `guard`: `Guard::follow` | Built for a lone node |
+| 22 | `head`: `staying/pages.rs`, `jobs/earlier_pages.rs`. `guard`: `fanout.rs` | Built from the data folder. Untried with an object store |
+| 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. Members and guards call `enter`, and no reader does |
+| 14, 23 | | Not built |

@@ -165,6 +165,11 @@ impl HeadView {
         self.lives.as_ref()?.ending_of(self.head.as_ref()?.life())
     }
 
+    /// The first manifest of the newest life that is final, if that is later than the one it shows.
+    pub fn later_life(&self) -> Option<Manifest> {
+        Some(self.lives.as_ref()?.manifest_after(self.final_stays().next_back()?))
+    }
+
     /// The stays from that one on, as far as they are final.
     pub fn final_stays(&self) -> impl DoubleEndedIterator<Item = &EndedLife> {
         let (from, all) = (self.ending().map(|it| it.height), self.lives.iter());

@@ -35,6 +35,7 @@ mod executor;
 mod ledger;
 mod logged_facts;
 mod ports;
+mod staying;
 
 mod votes;
 mod wire;

@@ -52,6 +52,7 @@ mod events;
 mod follower;
 mod grouped;
 mod keeper;
+mod lives;
 mod old_rounds;
 mod recovery;
 mod running;
@@ -86,6 +87,7 @@ impl Member {
         self.follow_amendments();
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
+        self.derive_rounds();
         self.recover();
         self.keeper.hear_peers();
         self.keeper.drop_taken_events();
@@ -127,6 +129,7 @@ impl Member {
 
     fn do_chores(&mut self) {
         let steps_us = self.keeper.out.take_wake_up();
+        self.keeper.follow_stay();
         match &mut self.role {
             Role::Voter(voter) => voter.do_chores(&mut self.keeper),
             Role::Follower(follower) => follower.do_chores(&mut self.keeper),

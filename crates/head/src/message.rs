@@ -109,6 +109,17 @@ pub enum Message {
         /// How many the reply is to have.
         wanted: u64,
     },
+    /// Sent to the other stayers on each new link, and whenever it changes.
+    Stay(Box<StayVote>),
+}
+
+/// A stayer's two signatures.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StayVote {
+    /// The hash of the next life's first header.
+    pub first: Hash,
+    pub signature: HeaderSignature,
+    pub consent: Signature,
 }
 
 /// A member's word that one of its nodes is gone for good.

@@ -80,6 +80,9 @@ pub enum Notice {
          if it still stands, run `headwater amend approve` again"
     )]
     ApprovalLost,
+    /// The shell must then open the store again, and make a new member of it.
+    #[error("the head goes on from snapshot {first}, once this node has started again")]
+    NextLife { first: u64 },
 }
 
 impl Notice {
@@ -127,6 +130,8 @@ pub enum Halt {
     Rival { number: u64 },
     #[error("it found before its last start that {0}")]
     Alarmed(CloseReason),
+    #[error("a stay has begun the head's next life, for which this node must start again")]
+    NextLife,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::{Horizon, Status};
 use headwater_format::{
     Account, AccountProof, AccountReceipt, Address, Answer, Asset, Certificate, Entry, EntryId,
-    Hash, Page, PublicKey, Receipt, SnapshotReceipt, TransferId,
+    Hash, Page, PublicKey, Receipt, Signature, SnapshotReceipt, Stayers, TransferId,
 };
 use headwater_state::OpenOffer;
 use headwater_store::{Caller, Party};
@@ -144,6 +144,20 @@ pub enum Request {
     },
     /// The `Fanout` page with this index.
     PageAt(u64),
+    /// As `Close` or `CloseFrom`, and has the member sign a stay with these members.
+    Stay {
+        order: Box<StayOrder>,
+        least_snapshot: Option<u64>,
+    },
+}
+
+/// Who is to go on, with the consent of this member's funds key. No node changes the list, or a liar
+/// could talk an honest firm out of it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StayOrder {
+    pub manifest: Hash,
+    pub stayers: Stayers,
+    pub consent: Signature,
 }
 
 impl Request {
@@ -160,7 +174,10 @@ impl Request {
     pub fn is_order(&self) -> bool {
         self.is_proposal()
             || self.is_close()
-            || matches!(self, Self::Postpone { .. } | Self::HandOver | Self::Retire { .. })
+            || matches!(
+                self,
+                Self::Postpone { .. } | Self::HandOver | Self::Retire { .. } | Self::Stay { .. }
+            )
     }
 
     /// Whether its reply may have to pass the read barrier.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use headwater_sim::{
-    simulate, simulate_inventions, simulate_members, simulate_wallets, sweep_with,
+    simulate, simulate_inventions, simulate_members, simulate_stays, simulate_wallets, sweep_with,
 };
 
 /// Simulates whole heads under faults. Set HEADWATER_SIM_TRACE=1 to print every step of a seed.
@@ -32,13 +32,16 @@ struct Arguments {
     /// Let peers and mates make up messages with extreme numbers, and look only for panics.
     #[arg(long, conflicts_with_all = ["wallets", "members"])]
     inventions: bool,
+    /// Simulate heads that go on without a member, instead.
+    #[arg(long, conflicts_with_all = ["wallets", "members", "inventions"])]
+    stays: bool,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, max_failures, wallets, members, inventions, json } =
+    let Arguments { seed, count, threads, max_failures, wallets, members, inventions, stays, json } =
         Arguments::parse();
     let started = Instant::now();
     let world = if wallets {
@@ -47,6 +50,8 @@ fn main() -> ExitCode {
         simulate_members
     } else if inventions {
         simulate_inventions
+    } else if stays {
+        simulate_stays
     } else {
         simulate
     };

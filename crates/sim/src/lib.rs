@@ -45,6 +45,7 @@ mod relays;
 mod rules;
 mod schemes;
 mod setup;
+mod stays;
 mod story;
 mod sweep;
 mod tower;
@@ -64,6 +65,7 @@ pub use lie::Lie;
 pub use members::simulate_members;
 pub use relays::SliceLie;
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};
+pub use stays::simulate_stays;
 pub use story::{
     FIRST_AMENDING_SEED, FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, FIRST_TRADE_SEED,
     Outcome, simulate,

@@ -16,7 +16,8 @@ impl Said {
         let proposals: Vec<_> = seals.map(|seal| seal.proposals.clone()).collect();
         let is_passed_over =
             |id| !approved.contains(id) && proposals.iter().all(|it| it.deposits.contains(id));
-        let has_passed_over_deposit = proposals[0].deposits.iter().any(is_passed_over);
+        let has_passed_over_deposit =
+            proposals.first().is_some_and(|it| it.deposits.iter().any(is_passed_over));
         Self { proposals, has_passed_over_deposit }
     }
 

@@ -46,6 +46,8 @@ pub(crate) enum Mail {
         me: usize,
     },
     Joiners(Vec<PublicKey>),
+    /// A stay has dropped these entries unspent.
+    PaidOut(Vec<headwater_format::EntryId>),
 }
 
 impl Mail {
@@ -110,6 +112,7 @@ impl Turn {
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
                 Mail::LaneCleared => intake.offer_again(),
                 Mail::Reseated { me } => intake.screen.reseat(me),
+                Mail::PaidOut(entries) => intake.logged.on_paid_out(entries),
                 Mail::Joiners(joiners) => {
                     intake.joiners = joiners;
                     intake.entered_before_joiners = intake.outcomes.entered();

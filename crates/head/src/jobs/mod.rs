@@ -6,6 +6,7 @@ mod chain;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
 pub(crate) mod compare;
+mod earlier_pages;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;
@@ -22,7 +23,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, CheckpointRef, Claim, Hash, Hold, Manifest, Receipt, TransferId, invalid_claims,
+    Answer, CheckpointRef, Claim, Hash, Header, Hold, LifeId, Manifest, Page, Receipt, TransferId,
+    invalid_claims,
 };
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
@@ -121,6 +123,12 @@ pub(crate) enum Task {
         settled: Option<u64>,
         chosen: Option<Arc<Chosen>>,
     },
+    EarlierPages {
+        life: LifeId,
+        last: Box<Header>,
+        manifest: Arc<Manifest>,
+        hash_seed: u64,
+    },
     Serve {
         peer: Option<usize>,
         link: LinkId,
@@ -218,6 +226,10 @@ pub(crate) enum Finished {
         is_own: Option<bool>,
     },
     Loaded(io::Result<Box<Loaded>>),
+    EarlierPages {
+        life: LifeId,
+        pages: Option<Arc<[Page]>>,
+    },
     Served {
         peer: Option<usize>,
         link: LinkId,
@@ -294,6 +306,7 @@ impl Job {
             Task::Serve { .. }
             | Task::ServeReceipt { .. }
             | Task::TakeReceipt { .. }
+            | Task::EarlierPages { .. }
             | Task::Fill(_)
             | Task::FileSkipped { .. } => JobKind::PeerDisk,
         }
@@ -360,6 +373,10 @@ impl Job {
                     loaded.map(|it| Box::new(it.with_chosen(chosen, through, settled))),
                 )
             }
+            Task::EarlierPages { life, last, manifest, hash_seed } => Finished::EarlierPages {
+                life,
+                pages: earlier_pages::rebuild(db, &manifest, hash_seed, &last),
+            },
             Task::ServeReceipt { peer, link, id, holds } => {
                 let receipt = db.for_caller(Caller::PEERS).receipt_for_peer(id, holds);
                 let found =

@@ -55,6 +55,10 @@ impl Duties {
         }
     }
 
+    pub fn guard(&self) -> &Guard {
+        &self.guard
+    }
+
     pub fn guard_mut(&mut self) -> &mut Guard {
         &mut self.guard
     }

@@ -129,7 +129,7 @@ impl Keeper {
         let is_over_limit = self.upkeep.is_log_over_limit();
         self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
         if self.executor.is_loaded() {
-            self.upkeep.run_if_wanted(self.ledger.final_number(), turns, &mut self.out);
+            self.upkeep.run_if_wanted(self.oldest_payable(), turns, &mut self.out);
         }
     }
 

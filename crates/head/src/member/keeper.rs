@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_format::Certificate;
+use headwater_format::{Certificate, Manifest};
 use headwater_guard::Guard;
 use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
@@ -17,7 +17,7 @@ use crate::amending::Amending;
 use crate::config::{Config, Identity, LinkId, NodeKeys, Now};
 use crate::evidence::Evidence;
 use crate::executor::{Executor, StoreUpkeep};
-use crate::intake::{IntakeStage, Progress};
+use crate::intake::{IntakeStage, Mail, Progress};
 use crate::interface::Effect;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
@@ -28,6 +28,7 @@ use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
 use crate::retirements::Retirements;
 use crate::stall::{Closers, OwedProposals, OwnWord};
+use crate::staying::Staying;
 use crate::sync::{CatchUp, Filling, Mate, Mending, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
@@ -60,6 +61,7 @@ pub(super) struct Keeper {
     /// Where the log has the operator's last order to end or to amend.
     pub ordered_at: headwater_step::LogPosition,
     pub amending: Amending,
+    pub staying: Staying,
     /// That of the round after the best certificate.
     pub edition: u32,
     /// From its own folder, and of an edition that the ledger has yet to show.
@@ -70,10 +72,18 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn new(config: Config, mut summary: Summary, now: Now) -> Self {
         let identity = Arc::new(Identity::new(&config));
+        summary
+            .life
+            .iter()
+            .for_each(|life| _ = identity.known.update(|it| it.enter(&life.manifest())));
         let keys = NodeKeys { head: config.head_key.clone(), fuel: config.fuel_key.clone() };
         let funds = identity.manifest.members[identity.me].keys.funds;
-        let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key))
-            .having_owed_a_header(summary.least_to_publish.is_some());
+        let guard = Guard::new(
+            Manifest::clone(&identity.known.get()),
+            config.fuel_key,
+            Some(config.head_key),
+        )
+        .having_owed_a_header(summary.least_to_publish.is_some());
         let life = Lifecycle::new(summary.closing);
         if mutant("forget-pending") {
             summary.pending.clear();
@@ -111,6 +121,7 @@ impl Keeper {
             proposes_end: summary.ending,
             ordered_at: Default::default(),
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
+            staying: Staying::new(identity.head, &summary),
             edition: 0,
             unchecked_kit: None,
             chores_due_us: 0,
@@ -133,6 +144,9 @@ impl Keeper {
         keeper.intake.promised().set_skipped(summary.skipped);
         if summary.is_damaged {
             keeper.votes.on_data_lost(&mut keeper.out);
+        }
+        if let paid_out @ [_, ..] = keeper.staying.paid_out() {
+            keeper.intake.post(Mail::PaidOut(paid_out.to_vec()));
         }
         keeper.follow_ledger();
         keeper
@@ -215,7 +229,7 @@ impl Keeper {
     pub fn follow_ledger(&mut self) {
         self.drop_taken_events();
         self.out
-            .push(Effect::Follow(self.ledger.query(self.identity.head, self.duties.fuel_key())));
+            .push(Effect::Follow(self.ledger.query(self.staying.life(), self.duties.fuel_key())));
     }
 
     pub fn has_heard_everyone(&self) -> bool {

@@ -194,7 +194,8 @@ impl Keeper {
 
     /// Whether it has the manifest of its best certificate, and of the round after that.
     pub(super) fn knows_its_manifest(&self) -> bool {
-        self.edition == 0 || self.edition <= self.identity.known.get().edition()
+        (self.edition == 0 || self.edition <= self.identity.known.get().edition())
+            && !self.awaits_life()
     }
 
     /// The turn comes a fixed time after the announcement, so that is what waits for joiners.
@@ -266,7 +267,8 @@ impl Keeper {
         let known = &self.identity.known;
         certificate.is_some_and(|it| {
             it.header.edition() > known.proven().edition()
-                && known.get().with_hash(it.header.manifest_hash()).is_none()
+                && (known.get().with_hash(it.header.manifest_hash()).is_none()
+                    || self.awaits_life())
         })
     }
 

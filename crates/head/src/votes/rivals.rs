@@ -5,7 +5,7 @@
 //!
 //! Invariant: only two certificates that contradict each other raise the alarm.
 
-use headwater_format::{Hash, HeadView};
+use headwater_format::{Hash, HeadView, Header};
 use headwater_mutants::mutant;
 use headwater_step::Certificates;
 use headwater_step::LogPosition;
@@ -18,6 +18,7 @@ pub(super) struct Rivals {
     /// The ledger's header, until it has been compared with this member's own of that number.
     unchecked: Option<(u64, Hash)>,
     checked: Option<(u64, Hash)>,
+    is_checked_own: bool,
     /// The place in the log by which the own one was certified.
     logged_at: Option<LogPosition>,
     is_reading: bool,
@@ -55,11 +56,16 @@ impl Rivals {
         }
     }
 
+    /// Whether the ledger has shown this header, and it has proved to be on this member's chain.
+    pub fn has_compared(&self, header: &Header) -> bool {
+        self.is_checked_own && self.checked == Some((header.number, header.hash()))
+    }
+
     /// If the disk could not tell, the next view asks again.
     pub fn on_compared(&mut self, number: u64, hash: Hash, is_own: Option<bool>) {
         self.is_reading = false;
         if is_own.is_some() {
-            self.checked = Some((number, hash));
+            (self.checked, self.is_checked_own) = (Some((number, hash)), is_own == Some(true));
         }
         if is_own == Some(false) {
             self.on_found(number);

@@ -110,6 +110,10 @@ impl Votes {
         }
     }
 
+    pub fn has_compared(&self, header: &Header) -> bool {
+        self.rivals.has_compared(header)
+    }
+
     pub fn on_rival(&mut self, number: u64) {
         self.rivals.on_found(number);
     }

@@ -7,7 +7,8 @@ mod clients;
 mod liars;
 #[cfg(test)]
 mod tests;
-mod world;
+pub(crate) mod tower;
+pub(crate) mod world;
 
 use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
 use headwater_format::{
@@ -57,7 +58,7 @@ fn step_of(header: &Header) -> usize {
     }
 }
 
-fn fuel(ledger: &mut Ledger, key: &SecretKey, terms: &Terms) {
+pub(crate) fn fuel(ledger: &mut Ledger, key: &SecretKey, terms: &Terms) {
     let entries = fuel_plan(terms).into_iter().map(|amount| Entry::new(amount, address(key)));
     ledger.faucet(&entries.collect::<Vec<_>>()).expect("the grants are small");
 }

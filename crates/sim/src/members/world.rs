@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use headwater_format::{Answer, Certificate, Manifest, Operation, Rank, Transfer, ViewQuery};
+use headwater_format::{
+    Answer, Certificate, Hash, Manifest, Operation, Rank, Round, Transfer, ViewQuery,
+};
 use headwater_head::{
     Config, Effect, Event, FIRST_JOINER, Fetch, Incarnation, Job, Leaver, LinkId, Member, Message,
-    NodeKeys, Notice, Now, Reply, Ticket, Tuning,
+    NodeKeys, Notice, Now, Reply, StayVote, Ticket, Tuning,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::TestMember;
 use headwater_lookout::Sighting;
-use headwater_store::{Database, FakeDisk, Log, Record, StoreConfig};
+use headwater_marks::Contact;
+use headwater_store::{Backlog, Database, FakeDisk, Horizon, Log, Record, StoreConfig};
 
+use super::tower::Tower;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::node::EPOCH_MS;
@@ -28,13 +32,17 @@ pub struct Firm {
     pub manifest: Manifest,
     pub disk: FakeDisk,
     pub process: Option<Process>,
+    pub tower: Option<Tower>,
     runs: u64,
 }
 
 pub struct Process {
     member: Member,
     log: Log,
-    db: Database,
+    pub db: Database,
+    /// The highest snapshot that it may show.
+    pub saved: u64,
+    contact: Arc<Contact>,
     seat: Arc<Manifest>,
     known: Arc<Manifest>,
     incarnation: Incarnation,
@@ -50,6 +58,7 @@ enum Task {
     Event(Event),
     Poll { at_us: u64 },
     Sync,
+    CallTower,
     Run(Job),
 }
 
@@ -57,12 +66,19 @@ pub struct World {
     pub ledger: Ledger,
     pub firms: Vec<Firm>,
     pub dice: Dice,
+    pub store: StoreConfig,
     /// These firms get nothing from their peers, though what they send arrives.
     pub deaf: BTreeSet<usize>,
+    /// From the next round that such a firm runs, only others of its kind hear it. True from then on.
+    pub dumb: BTreeMap<usize, bool>,
     /// A firm that loses its power as soon as another has the old manifest's last certificate.
     pub stranded: Option<usize>,
     /// All that any member has logged.
     pub certificates: BTreeMap<Rank, Arc<Certificate>>,
+    /// Likewise, by their headers' hashes.
+    pub rounds: BTreeMap<Hash, Arc<Round>>,
+    /// As they were sent.
+    pub stay_votes: Vec<(usize, StayVote)>,
     pub answers: Vec<(usize, Ticket, Answer)>,
     pub replies: BTreeMap<Ticket, Reply>,
     pub notices: Vec<(usize, Notice)>,
@@ -70,6 +86,7 @@ pub struct World {
     pub sole_guard: Option<usize>,
     /// The ledger gets no `Payout` from these firms.
     pub pays_no_lists: BTreeSet<usize>,
+    pub pays_no_pages: bool,
     /// These firms have said that they may show clients no snapshot.
     pub exposed: BTreeSet<usize>,
     /// It has run rounds before the turn.
@@ -85,7 +102,7 @@ pub struct World {
 impl Firm {
     pub fn new(keys: TestMember, manifest: &Manifest, seed: u64) -> Self {
         let (manifest, disk) = (manifest.clone(), FakeDisk::new(seed));
-        Self { keys, next_keys: None, manifest, disk, process: None, runs: 0 }
+        Self { keys, next_keys: None, manifest, disk, process: None, tower: None, runs: 0 }
     }
 }
 
@@ -98,7 +115,12 @@ impl World {
             ledger,
             firms,
             dice,
+            store: STORE,
             deaf,
+            dumb: BTreeMap::new(),
+            rounds: BTreeMap::new(),
+            stay_votes: Vec::new(),
+            pays_no_pages: false,
             stranded,
             certificates,
             answers,
@@ -121,12 +143,21 @@ impl World {
         Now { mono_us, wall_ms: EPOCH_MS as u64 + mono_us / 1000 }
     }
 
+    pub fn trace(&self, firm: usize, what: impl std::fmt::Display) {
+        if std::env::var_os("HEADWATER_SIM_TRACE").is_some() {
+            let (now_us, height) = (self.agenda.now_us(), self.ledger.tip().height);
+            println!("{now_us:9} block {height:3} firm {firm}: {what}");
+        }
+    }
+
     pub fn start(&mut self, firm: usize) {
+        self.trace(firm, "starts");
         let (now, this) = (self.now(), &mut self.firms[firm]);
         let (head, TestMember { head: key, fuel, .. }) =
             (this.manifest.head_id(), this.keys.clone());
-        let (log, db, summary) = headwater_store::open(Arc::new(this.disk.clone()), head, STORE)
-            .expect("the disk is sound");
+        let (log, db, summary) =
+            headwater_store::open(Arc::new(this.disk.clone()), head, self.store)
+                .expect("the disk is sound");
         let incarnation = Incarnation::new(head, now.wall_ms, self.dice.any(), &key);
         let seat = Arc::new(this.manifest.first_with(&key.public()).expect("it is a member"));
         let (manifest, tuning) = (this.manifest.clone(), Tuning::default());
@@ -136,7 +167,7 @@ impl World {
             head_key: key,
             fuel_key: fuel,
             incarnation,
-            has_tower: false,
+            has_tower: this.tower.is_some(),
             tuning,
         };
         let (member, (links, query, unwritten, written)) =
@@ -146,6 +177,8 @@ impl World {
             member,
             log,
             db,
+            saved: 0,
+            contact: Arc::default(),
             known: seat.clone(),
             seat,
             incarnation,
@@ -157,6 +190,7 @@ impl World {
         });
         this.runs += 1;
         self.give_next_keys(firm);
+        self.call_tower(firm);
         self.poll_by(firm, 0);
     }
 
@@ -166,11 +200,29 @@ impl World {
         }
     }
 
-    pub fn lose_power(&mut self, firm: usize) {
+    pub fn stop(&mut self, firm: usize) {
         self.cut_links(firm);
         self.exposed.remove(&firm);
         self.firms[firm].process = None;
+    }
+
+    pub fn lose_power(&mut self, firm: usize) {
+        self.stop(firm);
         self.firms[firm].disk.crash();
+    }
+
+    /// One step of the work that a node does in the background.
+    pub fn keep_history(&mut self, firm: usize) {
+        let Some(Process { db, saved, .. }) = &self.firms[firm].process else { return };
+        db.note_saved(Horizon { saved: *saved, settled: false });
+        while db.write_history().expect("the disk is sound") != Backlog::None {}
+        db.tidy_history().expect("the disk is sound");
+    }
+
+    fn call_tower(&mut self, firm: usize) {
+        if self.firms[firm].tower.is_some() {
+            self.after(LINK_US, firm, Task::CallTower);
+        }
     }
 
     pub fn cut_links(&mut self, firm: usize) {
@@ -195,6 +247,7 @@ impl World {
             };
             let is_early = one.seat.edition() != other.seat.edition();
             let may_join = a == super::JOINER
+                && one.seat.is_of_first_life()
                 && other.known.edition() == one.seat.edition()
                 && one.seat.member_of(&self.firms[b].keys.head.public()).is_some();
             if (is_early && !may_join) || one.links.values().any(|&it| it == b) {
@@ -264,15 +317,24 @@ impl World {
         if limit_us >= self.tip_made_us + BLOCK_US {
             self.tip_made_us = limit_us;
             self.ledger.mine();
-            (0..self.firms.len()).for_each(|firm| self.show_ledger(firm));
+            for firm in 0..self.firms.len() {
+                self.show_ledger(firm);
+                let tower = self.firms[firm].tower.as_mut();
+                let offers = tower.map(|it| it.guard(&self.ledger)).unwrap_or_default();
+                self.offers.extend(offers);
+                self.call_tower(firm);
+            }
         }
     }
 
     fn show_ledger(&mut self, firm: usize) {
-        let Some(query) = self.firms[firm].process.as_ref().and_then(|it| it.query.clone()) else {
-            return;
-        };
-        let (sent, view) = (self.now(), self.ledger.view(&query));
+        if let Some(query) = self.firms[firm].process.as_ref().and_then(|it| it.query.clone()) {
+            self.show_view(firm, &query);
+        }
+    }
+
+    pub fn show_view(&mut self, firm: usize, query: &ViewQuery) {
+        let (sent, view) = (self.now(), self.ledger.view(query));
         let sighting = Sighting {
             endpoint: 0,
             sent,
@@ -289,8 +351,13 @@ impl World {
 
     fn perform(&mut self, firm: usize, task: Task) {
         let now = self.now();
-        let Some(process) = &mut self.firms[firm].process else { return };
+        let Firm { process: Some(process), tower, .. } = &mut self.firms[firm] else { return };
         match task {
+            Task::CallTower => {
+                let reply = tower.as_mut().and_then(|it| it.answer(&process.contact));
+                let event = reply.map_or(Event::TowerLost, |it| Event::Tower(it.into()));
+                self.after(LINK_US, firm, Task::Event(event));
+            }
             Task::Event(Event::Message { .. }) if self.deaf.contains(&firm) => {}
             Task::Event(event) => self.tell(firm, event),
             Task::Run(job) => {
@@ -329,9 +396,16 @@ impl World {
                     );
                 }
             }
+            Effect::Executed(_) => _ = self.dumb.entry(firm).and_modify(|it| *it = true),
             Effect::Send { links, message } => {
+                if let Message::Stay(vote) = &message {
+                    self.stay_votes.push((firm, **vote));
+                }
                 let open = process.links.clone().into_iter().filter(|it| links.contains(&it.0));
-                for (link, far) in open {
+                let is_heard = |far: &usize| {
+                    self.dumb.get(&firm) != Some(&true) || self.dumb.contains_key(far)
+                };
+                for (link, far) in Vec::from_iter(open.filter(|it| is_heard(&it.1))) {
                     self.after(
                         LINK_US,
                         far,
@@ -343,6 +417,9 @@ impl World {
                 process.unwritten.push(record.clone());
                 if process.unwritten.len() == 1 {
                     self.after(delay_us, firm, Task::Sync);
+                }
+                if let Record::Round(round) = &record {
+                    self.rounds.insert(round.header.hash(), round.clone());
                 }
                 let Record::Certified(certificate) = record else { return };
                 self.has_joiner_followed |= firm == super::JOINER
@@ -371,19 +448,24 @@ impl World {
             }
             Effect::Reply { ticket, reply } => _ = self.replies.insert(ticket, reply),
             Effect::Offer(transfer) if self.sole_guard.is_none_or(|it| it == firm) => {
-                let is_list =
-                    matches!(transfer.body.operation.as_deref(), Some(Operation::Payout { .. }));
-                if !(is_list && self.pays_no_lists.contains(&firm)) {
-                    self.offers.push(transfer);
-                }
+                let is_withheld = match transfer.body.operation.as_deref() {
+                    Some(Operation::Payout { .. }) => self.pays_no_lists.contains(&firm),
+                    Some(Operation::Fanout { .. }) => self.pays_no_pages,
+                    _ => false,
+                };
+                self.offers
+                    .extend((!is_withheld && !self.dumb.contains_key(&firm)).then_some(transfer));
             }
             Effect::Exposed(true) => _ = self.exposed.insert(firm),
             Effect::Exposed(false) => _ = self.exposed.remove(&firm),
+            Effect::Saved(saved) => process.saved = saved,
+            Effect::ToTower(contact) => {
+                process.contact = contact;
+                self.call_tower(firm);
+            }
             Effect::Follow(query) => process.query = Some(query),
             Effect::Notice(notice) => {
-                if std::env::var_os("HEADWATER_SIM_TRACE").is_some() {
-                    println!("{:9} firm {firm}: {notice}", self.agenda.now_us());
-                }
+                self.trace(firm, &notice);
                 self.notices.push((firm, notice));
             }
             _ => {}

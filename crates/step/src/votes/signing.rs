@@ -105,10 +105,11 @@ impl Signing {
         self.rounds.get(usize::try_from(number.checked_sub(self.oldest()?)?).ok()?)
     }
 
-    /// Those whose lanes are the present members'. Any earlier one is certified already.
+    /// Those whose lanes are the present members'. Any earlier or derived one is certified already.
     pub fn rounds(&self) -> impl Iterator<Item = &Arc<Round>> {
         let all = self.rounds.iter().filter_map(|it| it.round.as_ref());
-        all.filter(|round| round.header.edition() >= self.seat.manifest.edition())
+        let has_lanes = |round: &&Arc<Round>| !round.inputs.parcels.is_empty();
+        all.filter(has_lanes).filter(|round| round.header.edition() >= self.seat.manifest.edition())
     }
 
     /// Rising.

@@ -15,6 +15,7 @@ use super::Logged;
 /// A spender is in the lane soon after its maker, or never.
 const MOST_REMEMBERED: usize = 1 << 16;
 const NEVER_MADE: Answer = Answer::Rejected(Rejection::InputNeverMade);
+const PAID_OUT: Answer = Answer::Rejected(Rejection::OwnerLeft);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Void {
@@ -22,6 +23,10 @@ enum Void {
     Entry(EntryId),
     /// It was rejected as an orphan.
     Transfer(TransferId),
+    /// A stay has dropped it unspent.
+    PaidOut(EntryId),
+    /// It was rejected, as it spends such an entry.
+    TooLate(TransferId),
 }
 
 #[derive(Default)]
@@ -36,14 +41,13 @@ pub(super) struct Orphans {
 /// All that would make it an orphan.
 fn needs(checked: &Checked) -> impl Iterator<Item = Void> {
     let inputs = checked.inputs().iter();
-    inputs.copied().map(Void::Entry).chain([Void::Transfer(checked.id)])
+    inputs.flat_map(|&it| [Void::Entry(it), Void::PaidOut(it)]).chain([Void::Transfer(checked.id)])
 }
 
 impl Orphans {
     pub fn of(head: HeadId, ended: &Skipped) -> Self {
         let mut this = Self { head, ..Self::default() };
-        let orphans = ended.iter().filter(|it| it.reason == Invalid::InputNeverMade);
-        orphans.for_each(|it| this.note(Void::Transfer(it.id)));
+        ended.iter().for_each(|it| this.note_end(it.id, Answer::for_invalid(it.reason)));
         this
     }
 
@@ -63,8 +67,14 @@ impl Orphans {
         if matches!(answer, Answer::Rejected(_)) {
             self.made_by(checked).for_each(|id| self.note(Void::Entry(id)));
         }
-        if answer == NEVER_MADE {
-            self.note(Void::Transfer(checked.id));
+        self.note_end(checked.id, answer);
+    }
+
+    fn note_end(&mut self, id: TransferId, answer: Answer) {
+        match answer {
+            NEVER_MADE => self.note(Void::Transfer(id)),
+            PAID_OUT => self.note(Void::TooLate(id)),
+            _ => {}
         }
     }
 
@@ -85,10 +95,18 @@ impl Logged {
         self.orphans.on_answer(checked, answer);
     }
 
+    pub fn on_paid_out(&mut self, entries: Vec<EntryId>) {
+        self.orphans.news.extend(entries.into_iter().map(Void::PaidOut));
+    }
+
     /// Why a transfer lacks an input, as far as this member remembers.
     pub fn why_missing(&self, id: TransferId) -> Invalid {
-        let is_orphan = self.orphans.known.contains(&Void::Transfer(id));
-        if is_orphan { Invalid::InputNeverMade } else { Invalid::InputMissing }
+        let reasons = [
+            (Void::Transfer(id), Invalid::InputNeverMade),
+            (Void::TooLate(id), Invalid::OwnerLeft),
+        ];
+        let known = reasons.into_iter().find(|it| self.orphans.known.contains(&it.0));
+        known.map_or(Invalid::InputMissing, |it| it.1)
     }
 
     pub(super) fn reject_orphans(&mut self) {
@@ -100,7 +118,8 @@ impl Logged {
             needs(&transfer.checked).for_each(|it| waiting.entry(it).or_default().push(number));
         }
         while let Some(void) = self.orphans.news.pop() {
-            waiting.remove(&void).into_iter().flatten().for_each(|it| self.end(it, NEVER_MADE));
+            let answer = if matches!(void, Void::PaidOut(_)) { PAID_OUT } else { NEVER_MADE };
+            waiting.remove(&void).into_iter().flatten().for_each(|it| self.end(it, answer));
         }
     }
 }

@@ -1,0 +1,105 @@
+//! What goes wrong by accident, and what firms do to cheat.
+
+use headwater_format::{Certificate, Operation, Phase};
+use headwater_head::{Event, Message};
+use headwater_ledger::{Erased, Rollback, testkit};
+use headwater_store::FakeDisk;
+
+use super::Story;
+
+impl Story {
+    pub(super) fn suffer(&mut self, firms: &[usize]) {
+        let firm = self.world.dice.one_of(firms);
+        match self.world.dice.index(7) {
+            0 | 1 => self.roll_back(),
+            2 => self.world.cut_links(firm),
+            3 | 4 if self.may_lose_data => {
+                self.may_lose_data = false;
+                let backups = self.backups.iter().filter(|it| it.0 == firm);
+                let backup = self.world.dice.pick(backups.map(Some).chain([None])).flatten();
+                let is_older = backup.is_some_and(|it| it.1 < self.manifest.edition());
+                self.paths.reach_if(is_older, "a backup of an earlier life was put back");
+                self.paths.reach_if(backup.is_none(), "a disk was lost");
+                let disk =
+                    backup.map_or_else(|| FakeDisk::new(self.world.dice.any()), |it| it.2.copy());
+                self.restore(firm, disk);
+            }
+            // Then the power fails at some step of its next start.
+            5 => {
+                self.world.lose_power(firm);
+                let disk = self.world.firms[firm].disk.clone();
+                disk.fail_after_writes(self.world.dice.up_to(60));
+                _ = headwater_store::open(
+                    std::sync::Arc::new(disk.clone()),
+                    self.manifest.head_id(),
+                    self.world.store,
+                );
+                disk.crash();
+            }
+            _ => self.world.lose_power(firm),
+        }
+    }
+
+    pub(super) fn back_up(&mut self, firm: usize) {
+        self.backups.push((firm, self.manifest.edition(), self.world.firms[firm].disk.copy()));
+    }
+
+    pub(super) fn restore(&mut self, firm: usize, disk: FakeDisk) {
+        self.world.trace(firm, "gets another disk");
+        self.world.lose_power(firm);
+        self.world.firms[firm].disk = disk;
+        self.clients.on_data_lost(firm);
+        self.accepted.remove(&firm);
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        let (ledger, dice) = (&mut self.world.ledger, &mut self.world.dice);
+        let depth = dice.within(0..=ledger.tip().height - ledger.last_final().height);
+        let rollback = Rollback::new(depth, dice.one_of(&[Erased::Drop, Erased::Requeue]));
+        let erased = ledger.roll_back(&rollback).expect("the depth is within the open blocks");
+        self.world.trace(0, format_args!("sees a rollback of {depth}"));
+        let mut all = erased.iter().flat_map(|block| &block.transactions);
+        let had_stay =
+            all.any(|it| matches!(it.transfer.body.operation.as_deref(), Some(Operation::Stay(_))));
+        self.paths.reach_if(had_stay, "a rollback erased the stay");
+    }
+
+    /// Whether the ledger took it into its queue.
+    pub(super) fn offer_as(&mut self, firm: usize, operation: Operation) -> bool {
+        let (ledger, key) = (&mut self.world.ledger, &self.world.firms[firm].keys.head);
+        let transfer = testkit::funded(ledger, key, self.manifest.terms.dispute_fee, operation);
+        ledger.offer(transfer).is_ok()
+    }
+
+    /// With any certificate that the ledger takes, also one of an earlier life.
+    pub(super) fn close_stale(&mut self, firm: usize) {
+        let stale = self.world.dice.pick(self.world.certificates.values()).map(|it| (**it).clone());
+        let (head, by) = (self.manifest.life(), self.world.firms[firm].keys.head.public());
+        for certificate in [stale, None] {
+            if self.on_ledger().phase == Phase::Open
+                && self.offer_as(firm, Operation::Close { head, by, certificate })
+            {
+                return;
+            }
+        }
+    }
+
+    /// It may be one that only a firm which fell silent has.
+    pub(super) fn highest(&self) -> Certificate {
+        let own = self
+            .world
+            .certificates
+            .values()
+            .rfind(|it| it.header.edition() <= self.manifest.edition());
+        Certificate::clone(own.expect("the head has opened"))
+    }
+
+    /// Over any link, as a stayer could pass it on.
+    pub(super) fn show_highest(&mut self, firm: usize) {
+        let process = self.world.firms[firm].process.as_ref();
+        if let Some(&link) = process.and_then(|it| it.links.keys().next()) {
+            let message = Message::Certificates(vec![self.highest().into()]);
+            self.world.tell(firm, Event::Message { link, message });
+        }
+    }
+}

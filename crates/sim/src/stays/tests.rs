@@ -1,0 +1,336 @@
+//! Stories that random ones seldom tell. Each passes with its rule, and fails without.
+
+use headwater_format::{Answer, Rejection, ViewQuery};
+use headwater_guard::reserve_amount;
+use headwater_head::{Failure, Message, StayVote};
+use headwater_mutants::with_mutant;
+
+use super::*;
+
+const STAYERS: [usize; 2] = [0, 1];
+const LOST: usize = 2;
+const OUTSIDER: usize = 3;
+
+fn needs(rule: &'static str, script: fn() -> Verdict) {
+    script().expect("the script passes with the rule");
+    let verdict = with_mutant(rule, script);
+    assert!(!matches!(verdict, Some(Ok(()))), "the script does not notice the loss of {rule}");
+}
+
+/// Three firms that have saved some payments.
+fn opened(change: impl FnOnce(&mut Plan)) -> Verdict<Story> {
+    let mut plan = Plan {
+        firms: 3,
+        tower_percent: 0,
+        stall_limit_blocks: 10_000,
+        checkpoint_transfers: 100_000,
+        history_bytes: 4 << 20,
+    };
+    change(&mut plan);
+    let mut story = Story::new(plan, Dice::new(1));
+    story.open()?;
+    story.pay(1)?;
+    Ok(story)
+}
+
+impl Story {
+    fn run_blocks(&mut self, blocks: u64) -> Verdict {
+        self.run_us(blocks * BLOCK_US)
+    }
+
+    fn coin_of(&mut self, owner: usize) -> Coin {
+        let at = self.clients.coins.iter().rposition(|it| it.owner == owner);
+        self.clients.coins.remove(at.expect("it has a coin"))
+    }
+
+    /// Each in a snapshot of its own.
+    fn pay(&mut self, count: usize) -> Verdict {
+        for _ in 0..count {
+            let coin = self.coin_of(0);
+            self.clients.begin(coin, Some(0));
+            while self.clients.open().next().is_some() {
+                self.tick()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, firm: usize, request: Request) -> Verdict<Reply> {
+        self.world.tell(firm, Event::Request { ticket: 1 << 40, request });
+        self.run_until("the reply", |it| it.world.replies.contains_key(&(1 << 40)))?;
+        Ok(self.world.replies.remove(&(1 << 40)).expect("it has come"))
+    }
+
+    /// Returns whether a stay has ended the life.
+    fn await_end(&mut self) -> Verdict<bool> {
+        let life = self.manifest.life();
+        self.run_until("the life to end", |it| it.manifest.life() != life || it.is_settled())?;
+        Ok(self.manifest.life() != life)
+    }
+
+    fn stay(&mut self) -> Verdict {
+        self.order(&STAYERS);
+        require!(Progress, self.await_end()?, "the stay failed");
+        Ok(())
+    }
+
+    /// The lost firm alone gets the certificate of a payment, which this returns.
+    fn lose_with_a_certificate(&mut self) -> Verdict<Certificate> {
+        let (coin, saved) = (self.coin_of(0), self.highest().number());
+        self.world.dumb.insert(LOST, false);
+        self.clients.begin(coin, Some(1));
+        self.run_until("a certificate", |it| it.highest().number() > saved)?;
+        self.vanish(LOST);
+        Ok(self.highest())
+    }
+
+    fn refusal(&mut self, order: StayOrder) -> Verdict<String> {
+        match self.ask(0, Request::Stay { order: order.into(), least_snapshot: None })? {
+            Reply::Failed(Failure::Amendment(why)) => Ok(why),
+            other => broken!(P5, "the order got {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn random_stories_keep_the_promises() {
+    let found = crate::sweep_with(simulate_stays, 0..12, None, 1);
+    assert_eq!(found.failures, BTreeMap::new());
+    assert_eq!(simulate_stays(3).fingerprint, simulate_stays(3).fingerprint);
+}
+
+#[test]
+fn a_certified_round_that_is_shown_too_late_is_undone_and_its_payment_saved_anew() {
+    needs("keep-undone-rounds", || {
+        let mut story = opened(|_| {})?;
+        let hidden = story.lose_with_a_certificate()?;
+        story.order(&STAYERS);
+        story.run_until("the stay", |it| it.has_ended())?;
+        STAYERS.into_iter().for_each(|it| story.show_highest(it));
+        story.run_blocks(1)?;
+        let db = &story.world.firms[0].process.as_ref().expect("it runs").db;
+        assert_eq!(db.certified(), Some(hidden.number()));
+        story.await_end()?;
+        story.save_again()?;
+        story.end()
+    });
+}
+
+#[test]
+fn stayers_sign_again_after_a_contest_in_the_last_block() -> Verdict {
+    let mut story = opened(|_| {})?;
+    let certificate = story.lose_with_a_certificate()?;
+    story.order(&STAYERS);
+    story.run_until("the last block", |it| it.blocks_left() == Some(1))?;
+    assert!(story.offer_as(LOST, Operation::Contest { certificate: certificate.clone() }));
+    assert!(story.await_end()?);
+    assert_eq!(story.manifest.beginning().map(|it| it.after), Some(certificate.header.reference()));
+    story.save_again()?;
+    story.end()
+}
+
+#[test]
+fn no_stay_is_signed_before_the_close_is_final() {
+    needs("sign-before-the-close-is-final", || {
+        let mut story = opened(|_| {})?;
+        story.vanish(LOST);
+        story.stay()
+    });
+}
+
+#[test]
+fn no_stay_goes_on_without_what_was_saved_though_every_contest_fails() {
+    needs("stay-below-what-was-saved", || {
+        let mut story = opened(|_| {})?;
+        story.pay(3)?;
+        story.vanish(LOST);
+        story.world.sole_guard = Some(LOST);
+        let (head, by) = (story.manifest.life(), story.world.firms[LOST].keys.head.public());
+        story.offer_as(LOST, Operation::Close { head, by, certificate: None });
+        story.order(&STAYERS);
+        story.run_until("the window to end", |it| it.blocks_left() == Some(0))?;
+        story.world.sole_guard = None;
+        assert!(!story.await_end()?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_with_an_old_disk_signs_no_stay_until_it_has_heard_its_watchtower() {
+    needs("stay-before-the-watchtower", || {
+        let mut story = opened(|it| it.tower_percent = 100)?;
+        let old = STAYERS.map(|it| story.world.firms[it].disk.copy());
+        story.pay(3)?;
+        story.vanish(LOST);
+        story.world.firms[0].tower.iter_mut().for_each(|it| it.is_down = true);
+        // The others hide the later snapshots.
+        story.world.firms[1..].iter_mut().for_each(|it| it.tower = None);
+        STAYERS.into_iter().zip(old).for_each(|(firm, disk)| story.restore(firm, disk));
+        story.clients.answered_for.clear();
+        story.order(&STAYERS);
+        story.await_end()?;
+        require!(P1, story.votes.is_empty(), "it would go on without what it had saved");
+        Ok(())
+    });
+}
+
+#[test]
+fn no_stay_is_signed_without_the_state_to_go_on_from() {
+    needs("stay-without-the-state", || {
+        let mut story = opened(|_| {})?;
+        story.vanish(LOST);
+        STAYERS.into_iter().for_each(|firm| story.restore(firm, FakeDisk::new(1)));
+        story.clients.answered_for.clear();
+        story.order(&STAYERS);
+        require!(P5, !story.await_end()?, "a head that nobody can run went on");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_goes_on_only_once_the_stay_is_final() {
+    needs("go-on-before-final", || {
+        let mut story = opened(|_| {})?;
+        story.stay()
+    });
+}
+
+#[test]
+fn a_firm_that_is_left_out_is_paid_and_does_not_follow() {
+    needs("follow-any-stay", || {
+        let mut story = opened(|_| {})?;
+        story.stay()?;
+        story.save_again()?;
+        story.end()
+    });
+}
+
+#[test]
+fn a_close_that_is_ordered_after_the_signature_closes_the_next_life() {
+    needs("a-stay-forgets-a-close", || {
+        let mut story = opened(|_| {})?;
+        story.vanish(LOST);
+        story.order(&STAYERS);
+        story.run_until("the signatures", |it| it.blocks_left() == Some(5))?;
+        assert_eq!(story.ask(0, Request::Close)?, Reply::Accepted);
+        assert!(story.await_end()? && !story.await_end()?);
+        story.judge()
+    });
+}
+
+#[test]
+fn a_backup_from_the_window_does_not_close_the_next_life() {
+    needs("closes-outlive-a-stay", || {
+        let mut story = opened(|_| {})?;
+        story.order(&STAYERS);
+        story.run_until("the window", |it| it.blocks_left() == Some(5))?;
+        let backup = story.world.firms[0].disk.copy();
+        story.await_end()?;
+        story.save_again()?;
+        story.restore(0, backup);
+        story.save_again()?;
+        story.end()
+    });
+}
+
+#[test]
+fn a_view_of_the_life_before_does_not_close_the_next() {
+    needs("heed-another-lifes-view", || {
+        let mut story = opened(|_| {})?;
+        story.stay()?;
+        story.save_again()?;
+        story.world.stop(0);
+        story.world.start(0);
+        let (head, fuel) = (story.manifest.head_id(), story.world.firms[0].keys.fuel.public());
+        story
+            .world
+            .show_view(0, &ViewQuery { head, fuel, events_after: u64::MAX, known_final: None });
+        story.save_again()
+    });
+}
+
+#[test]
+fn a_pending_transfer_whose_coin_was_paid_out_is_rejected() {
+    needs("paid-out-inputs-wait-for-ever", || {
+        let mut story = opened(|_| {})?;
+        story.vanish(LOST);
+        let coin = story.coin_of(OUTSIDER);
+        let id = story.clients.begin(coin, Some(0));
+        story.run_blocks(8)?;
+        story.stay()?;
+        story.save_again()?;
+        assert_eq!(story.clients.ended[&id], Answer::Rejected(Rejection::OwnerLeft));
+        story.end()
+    });
+}
+
+#[test]
+fn pages_that_are_left_are_paid_in_a_later_life_though_history_expires() {
+    needs("forget-earlier-pages", || {
+        let mut story = opened(|it| (it.checkpoint_transfers, it.history_bytes) = (1, 96 << 10))?;
+        story.pay(100)?;
+        story.vanish(LOST);
+        story.world.pays_no_pages = true;
+        story.stay()?;
+        for _ in 0..3 {
+            story.fund()?;
+            story.pay(100)?;
+            for process in story.world.firms.iter().flat_map(|it| &it.process) {
+                process.db.expire_history(u64::MAX, 1);
+            }
+        }
+        STAYERS.into_iter().for_each(|it| story.world.lose_power(it));
+        story.world.pays_no_pages = false;
+        let outsider = story.clients.address(OUTSIDER);
+        story.run_until("the page", |it| it.world.ledger.balance(&outsider) > 0)
+    });
+}
+
+#[test]
+fn an_order_needs_a_majority_the_funds_keys_consent_and_fuel() {
+    needs("stay-without-fuel", || {
+        let mut story = opened(|_| {})?;
+        let sound = story.order_for(0, &STAYERS);
+        for (order, why) in [
+            (story.order_for(0, &[0]), "over half"),
+            (story.order_for(0, &[1, 2]), "has not consented"),
+            (story.order_for(1, &STAYERS), "has not consented"),
+            (StayOrder { stayers: Stayers(vec![0, 2]), ..sound.clone() }, "has not consented"),
+            (StayOrder { stayers: Stayers(vec![0, 9]), ..sound.clone() }, "places"),
+            (StayOrder { manifest: Default::default(), ..sound.clone() }, "another manifest"),
+        ] {
+            assert!(story.refusal(order)?.contains(why), "{why}");
+        }
+        story.world.stop(0);
+        let (key, reserve) =
+            (testkit::key("little fuel", 0), reserve_amount(&story.manifest.terms));
+        story.world.ledger.faucet(&[Entry::new(reserve / 2, address(&key)); 3]).expect("a grant");
+        story.world.firms[0].keys.fuel = key;
+        story.run_blocks(2 * FINALITY_BLOCKS)?;
+        assert!(story.refusal(sound)?.contains("a new reserve"));
+        assert_eq!(story.blocks_left(), None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_false_signature_delays_no_exit() -> Verdict {
+    let mut story = opened(|_| {})?;
+    story.vanish(LOST);
+    story.order(&STAYERS);
+    story.orders.remove(&1);
+    story.run_until("the window", |it| it.blocks_left() == Some(5))?;
+    let (_, first) =
+        story.on_ledger().next_life(&story.manifest, &story.orders[&0].stayers).expect("a stay");
+    let (signature, consent) =
+        (first.signed_by(&story.world.firms[1].keys.head), story.orders[&0].consent);
+    let message = Message::Stay(StayVote { first: first.hash(), signature, consent }.into());
+    let link = story.world.firms[0].process.iter().flat_map(|it| it.links.keys()).next().copied();
+    story.world.tell(0, Event::Message { link: link.expect("a link"), message });
+    assert_eq!(story.run_blocks(1).map_err(|it| it.promise), Err(crate::Promise::Blame));
+    story.world.sole_guard = Some(0);
+    story.run_until("the window to end", |it| it.blocks_left() == Some(0))?;
+    story.run_blocks(1)?;
+    assert!(story.has_ended() && !story.await_end()?);
+    story.judge()
+}
