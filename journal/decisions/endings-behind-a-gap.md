@@ -32,7 +32,8 @@ The two objections are met like this:
 - **A caller may pay again.** A `stopped` report now names the payment in `other_payments`. Before, it hid it.
 - **Honest firms lose a true `saved`.** An order that is dated after the gap keeps it. An undated one gets the 410 that asks for its date, as every new order at that journal already does. Only an order that was open across the gap's end reads `stopped`. The table overstates those, as the simulator prunes history that is seconds old.
 
-A gap in this head cannot precede a payment in the last one, so the very order still confirms that.
+We first let the very order confirm a payment of the last head, taking it that a gap in this head cannot precede one. Seed 300098161 then read `saved` for a copy there. A gap here can hide the adoption of older endings, so that exception is gone.
+The same sweep, of about 200,000 new seeds, found a needless `stopped` for a memo's payment (300013658), and an excuse that was too narrow (81014656).
 
 One rule became needless, and is deleted with its mutant `wallet-lets-a-thief-undo-a-stop`. It put an older `stopped` before a thief's early payment, and the id now reads `stopped` without it. Four more mutants now cost a needless `stopped` where they gave a false `saved`, and are noticed as breaking W3.
 

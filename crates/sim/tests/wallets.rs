@@ -145,6 +145,7 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         170_076_420,
         170_284_893,
         300_013_658,
+        300_098_161,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

@@ -79,16 +79,8 @@ impl<R: Rows> Engine<R> {
         self.gap_before(record, created_at_ms)
     }
 
-    /// What this head has lost cannot come before a payment in an earlier one.
-    pub(super) fn may_follow_gap(&self, payment: &Record, created_at_ms: Option<u64>) -> bool {
-        let is_here = |it: Source| it.scope().is_some_and(|of| of.head == self.head());
-        let is_before_all = payment.head.is_some()
-            && self.doubted().all(is_here)
-            && !self.accounts.signers.iter().any(|it| it.lacks_old_ids);
-        self.gap_before(payment, created_at_ms).is_some() && !is_before_all
-    }
-
-    fn gap_before(&self, record: &Record, created_at_ms: Option<u64>) -> Option<u64> {
+    /// The same, whatever its rivals.
+    pub(super) fn gap_before(&self, record: &Record, created_at_ms: Option<u64>) -> Option<u64> {
         let mut until_ms = record.doubted_until_ms?;
         if self.knows_all() {
             until_ms = until_ms.min(self.gone_until_ms().filter(|_| !self.was_read_whole(record))?);

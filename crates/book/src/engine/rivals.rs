@@ -162,7 +162,7 @@ impl<R: Rows> Engine<R> {
         };
         let follows_rival = payment.rivals.iter().any(may_be_first)
             && !mutant("wallet-believes-a-copy-in-another-book");
-        let follows_gap = self.may_follow_gap(payment, created_at_ms)
+        let follows_gap = self.gap_before(payment, created_at_ms).is_some()
             && !mutant("wallet-believes-a-copy-behind-a-gap");
         !payment.is_confirmed && (follows_rival || follows_gap)
     }
