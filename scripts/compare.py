@@ -6,6 +6,7 @@ scripts/compare.py old=../released new=. idea=idea.patch on=.,SWITCH=1 --loads m
 
 A variant is NAME=SOURCE, and then any environment variables for its build and its runs. A source is
 a checkout, a git revision, a patch to this checkout, or a program that is built already.
+Each program is left as target/compare/headwater-NAME. docs/bench.md has the rest.
 """
 
 import argparse
@@ -58,7 +59,7 @@ class Variant:
     @staticmethod
     def parse(text: str) -> "Variant":
         pairs = [part.split("=", 1) for part in re.split(r",(?=[A-Z_0-9]+=)", text)]
-        if len(pairs[0]) != 2:
+        if len(pairs[0]) != 2 or not re.fullmatch(r"[\w.-]+", pairs[0][0]):
             raise argparse.ArgumentTypeError(f"{text} is not NAME=SOURCE")
         return Variant(pairs[0][0], pairs[0][1], {name: value for name, value in pairs[1:]})
 
@@ -259,6 +260,11 @@ def main() -> None:
         for variant in args.variants
         for program in dict.fromkeys(needs.values())
     }
+    for (name, program), built in programs.items():
+        link = WORK / f"{program}-{name}"
+        link.unlink(missing_ok=True)
+        if built:
+            link.symlink_to(built)
     driver = None
     if "headwater" in needs.values():
         driver = build(Variant("the driver", args.driver, {}), "headwater", args.profile)
