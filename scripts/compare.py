@@ -155,6 +155,7 @@ def figures_of(load: str, report: dict[str, Any]) -> Figures:
         busy = [second["p99_ms"] for second in report["seconds"] if second["offered"]]
         figures = {name: phase[f"{name}_ms"] for name in ["p50", "p99", "p999"]}
         figures |= {"mid p99": statistics.median(busy or [0]), "refused": phase["refused"]} | costs
+    figures["missed"] = len(report["missed"])
     if report["faults"]:
         figures["longest"] = max(fault["longest_wait_ms"] for fault in report["faults"])
     return {name: value for name, value in figures.items() if value is not None}
@@ -189,9 +190,9 @@ def measure(
     else:
         run["report"] = report = json.loads(lines[-1])
         run["figures"] = figures_of(load, report) | {"steal": (stolen_s() - stolen) / took_s}
-        # The table has the waits, so their limits would add nothing.
-        missed = [it for it in report["missed"] if not re.search(r" a p99[.\d]* of ", it)]
-        run["wrong"] = report["violations"] + missed
+        # The other misses are of limits, which a slower machine cannot meet.
+        broken = [it for it in report["missed"] if re.search("by itself|not be made|not done", it)]
+        run["wrong"] = report["violations"] + broken
     return run | {"took_s": took_s}
 
 
