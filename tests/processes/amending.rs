@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use headwater_client::Client;
 use headwater_client::api::AmendmentStep;
-use headwater_devnet::{Plan, Process, Spec, wait_for};
+use headwater_devnet::{Plan, Ports, Process, Spec, wait_for};
 use headwater_files::read_key;
 use headwater_format::{
     Address, Answer, Asset, Body, Entry, Output, Refusal, Rekey, TransferId, encode,
@@ -211,8 +211,10 @@ async fn terms_change_and_an_asset_is_added() {
 
 /// Funded, and member 1 has a watchtower, whose data is in `tower` in that member's folder.
 pub async fn with_watchtower(of: Spec) -> (Net, Process) {
-    let (mut plan, spare) = (Plan::new(of).unwrap(), Plan::new(spec(2)).unwrap());
-    let listen = spare.member(member(0)).peer_address();
+    let mut plan = Plan::new(of).unwrap();
+    // Held to the end, or another test could be given the port while the watchtower is down.
+    let (host, port) = Box::leak(Box::new(Ports::new(None))).take(0).unwrap();
+    let listen = format!("{host}:{port}");
     plan.member_mut(member(1)).tower = Some((format!("http://{listen}"), "t".repeat(40)));
     let net = Net::lay_out(plan);
     let folder = net.folder(member(1));
