@@ -1,16 +1,20 @@
 //! How long the leases that this ledger has given may last.
 //!
-//! A member that is cut off cannot tell whether blocks are being hurried. So no window ends while a
-//! lease on its head can run, however blocks are made.
+//! A member that is cut off cannot tell whether blocks are being hurried. So no window begins its
+//! run while a lease on its head can last, however blocks are made. Nor does it then end before guards
+//! have had time to contest with what was saved under that lease.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-use headwater_format::{HeadId, pace_ms};
+use headwater_format::{BY_HAND_BLOCK_MS, HeadId, pace_ms};
 use headwater_lookout::LEASE_BLOCKS;
 use parking_lot::Mutex;
 
 use crate::mono_us;
+
+/// A guard sees each tip within this many block times.
+const NOTICE_BLOCKS: u64 = 3;
 
 /// The longest that a lease runs past the answer that gave it.
 pub(crate) fn lease_ms(block_ms: u64) -> u64 {
@@ -31,9 +35,18 @@ impl Leases {
 
     /// For a view that shows the head open. A member that has seen a close never holds again.
     pub fn give(&self, head: HeadId, block_ms: u64) {
+        self.extend(head, lease_ms(block_ms));
+    }
+
+    /// For a window whose run has just begun. It is never longer than `mine` waits.
+    pub fn give_time_to_contest(&self, head: HeadId, block_ms: u64) {
+        self.extend(head, NOTICE_BLOCKS * pace_ms(block_ms).min(pace_ms(BY_HAND_BLOCK_MS)));
+    }
+
+    fn extend(&self, head: HeadId, ms: u64) {
         let mut all = self.end_us.lock();
         let end_us = all.entry(head).or_default();
-        *end_us = (mono_us() + lease_ms(block_ms) * 1000).max(*end_us);
+        *end_us = (mono_us() + ms * 1000).max(*end_us);
     }
 
     pub fn longest(&self) -> Duration {

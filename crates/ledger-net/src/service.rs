@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use headwater_format::{
-    Address, BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, PublicKey, Transfer, Unit,
-    ViewQuery, encode,
+    Address, BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, PublicKey, RUN_BEGINS_AT,
+    Transfer, Unit, ViewQuery, encode,
 };
 use headwater_ledger::{
     Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Pledge, Pledged, Rollback,
@@ -239,8 +239,11 @@ impl Service {
             let wait = self.commit(|ledger| {
                 let mut records = Vec::new();
                 while blocks > 0 {
-                    let ending = ledger.running_windows().filter(|&(_, left)| left == 1);
-                    let waits = ending.map(|(head, _)| self.leases.left(head));
+                    let stops = |&(_, left): &(_, u64)| Held::stops_at(left, ledger.rules());
+                    let waits = ledger
+                        .running_windows()
+                        .filter(stops)
+                        .map(|(head, _)| self.leases.left(head));
                     match waits.filter(|wait| *wait <= longest_wait).max() {
                         Some(wait) if !wait.is_zero() => return Ok((wait, records)),
                         _ => records.extend(self.mine_one(ledger)),
@@ -260,7 +263,14 @@ impl Service {
 
     fn mine_one(&self, ledger: &mut Ledger) -> Vec<Record> {
         let held = self.hold_windows(ledger);
-        held.into_iter().chain([Record::Mined { hash: ledger.mine().hash }]).collect()
+        let before_run = |ledger: &Ledger| -> BTreeSet<_> {
+            ledger.running_windows().filter(|it| it.1 > RUN_BEGINS_AT).map(|it| it.0).collect()
+        };
+        let (before, hash) = (before_run(ledger), ledger.mine().hash);
+        for &head in before.difference(&before_run(ledger)) {
+            self.leases.give_time_to_contest(head, ledger.config().block_ms);
+        }
+        held.into_iter().chain([Record::Mined { hash }]).collect()
     }
 
     /// Comes before any block is made. Returns a record if that is a change.

@@ -347,7 +347,8 @@ impl Running {
 }
 
 #[tokio::test]
-async fn no_window_ends_under_a_lease_however_blocks_are_made() {
+async fn no_run_begins_under_a_lease_however_blocks_are_made() {
+    let before_run = Some(headwater_format::RUN_BEGINS_AT + 1);
     for is_set_by_a_start in [false, true] {
         let folder = tempfile::tempdir().unwrap();
         let mut ledger = start(options(&folder)).await;
@@ -363,16 +364,16 @@ async fn no_window_ends_under_a_lease_however_blocks_are_made() {
         ledger.admin.mine(1).await.unwrap();
         assert_eq!(
             ledger.blocks_left_after(2 * testkit::terms().window_blocks, head).await,
-            Some(1)
+            before_run
         );
         ledger.admin.roll_back(Rollback::new(3, Erased::Requeue)).await.unwrap();
         ledger.stop().await;
         let ledger = start(fast.clone()).await;
-        assert_eq!(ledger.blocks_left_after(3, head).await, Some(1));
+        assert_eq!(ledger.blocks_left_after(3, head).await, before_run);
 
         ledger.admin.mine(100).await.unwrap();
         ledger.stop().await;
-        assert_eq!(start(fast).await.blocks_left_after(1, head).await, Some(1));
+        assert_eq!(start(fast).await.blocks_left_after(1, head).await, before_run);
     }
 }
 
@@ -396,6 +397,20 @@ async fn blocks_by_hand_pass_a_window_once_its_short_lease_is_over() {
     ledger.admin.mine(testkit::terms().window_blocks).await.unwrap();
     assert_eq!(ledger.blocks_left_after(0, head).await, Some(0));
     assert!(began.elapsed() >= Duration::from_secs(5), "the lease may still run");
+}
+
+#[tokio::test]
+async fn a_run_that_is_mined_at_once_leaves_guards_time_to_contest() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (head, _) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS).await;
+    let run = headwater_format::RUN_BEGINS_AT;
+    ledger.admin.mine(testkit::terms().window_blocks - run - 1).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let began = Instant::now();
+    ledger.admin.mine(run + 1).await.unwrap();
+    assert_eq!(ledger.blocks_left_after(0, head).await, Some(0));
+    assert!(began.elapsed() >= Duration::from_secs(3), "no guard can have seen the run");
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ pub struct Window {
     run_left: u64,
 }
 
-/// The heads whose windows stop at their last block.
+/// The heads whose windows stop [before their run, or at their last block](Held::stops_at).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Held {
     These(BTreeSet<HeadId>),
@@ -26,6 +26,12 @@ pub enum Held {
 
 impl Held {
     pub const NONE: Self = Self::These(BTreeSet::new());
+
+    /// Whether a held window stands still with this many blocks left. A guard's stages cover only
+    /// what its member has saved before the run.
+    pub fn stops_at(blocks_left: u64, rules: Rules) -> bool {
+        blocks_left == 1 || (blocks_left == RUN_BEGINS_AT + 1 && rules >= Rules::V6)
+    }
 
     fn has(&self, head: HeadId) -> bool {
         match self {
@@ -95,8 +101,9 @@ pub(crate) fn run_windows(state: &mut State, block: &Block, held: &Held) {
         if let Stage::Closed { height, window } = head.stage
             && height < block.height
         {
+            let left = window.blocks_left();
             let window = window.after_block(block, &head.terms, state.rules);
-            if held.has(id) && window.blocks_left() == 0 {
+            if held.has(id) && window.blocks_left() < left && Held::stops_at(left, state.rules) {
                 continue;
             }
             head.stage = Stage::Closed { height, window };

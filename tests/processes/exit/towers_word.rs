@@ -20,6 +20,39 @@ struct Hurried {
     _nowhere: TcpSocket,
 }
 
+/// A head whose nodes reach the ledger through the relay, and have a lease at this block time.
+async fn behind_a_relay(spec: Spec, block_ms: u64) -> Result<(Stage, Watchtower, Relay)> {
+    let mut plan = Stage::plan_with(spec)?;
+    let tower = Watchtower::start(&mut plan).await?;
+    let (direct, net) = (plan.ledger_url(), Net::lay_out(plan));
+    let relay = Relay::to(&direct).await?;
+    for machine in net.plan().all_machines() {
+        let path = net.machine_folder(machine.id.machine(machine.machine)).join("node.toml");
+        std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &relay.url))?;
+    }
+    net.start_ledger().await?;
+    net.start_members()?;
+    net.fund().await;
+    let stage = Stage { devnet: net };
+    let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
+    admin.set_block_ms(block_ms).await?;
+    admin.mine(1).await?;
+    let height = net.ledger_client().info().await?.height;
+    for id in [CHEAT, HONEST] {
+        net.wait_for_status(id, |it| it.ledger.as_ref().is_some_and(|it| it.height >= height))
+            .await;
+    }
+    Ok((stage, tower, relay))
+}
+
+/// The socket is bound and never listens, so that it refuses every connection.
+fn cut(relay: &Relay) -> Result<TcpSocket> {
+    let nowhere = TcpSocket::new_v4()?;
+    nowhere.bind(([127, 0, 0, 1], 0).into())?;
+    relay.switch_to(&nowhere.local_addr()?.to_string());
+    Ok(nowhere)
+}
+
 impl Hurried {
     async fn start(spec: Spec) -> Result<Self> {
         Self::start_with(spec, async |_, _, _| {}).await
@@ -29,34 +62,13 @@ impl Hurried {
         spec: Spec,
         before_the_close: impl AsyncFnOnce(&Watchtower, &Net, &Transfer),
     ) -> Result<Self> {
-        let mut plan = Stage::plan_with(spec)?;
-        let tower = Watchtower::start(&mut plan).await?;
-        let (direct, net) = (plan.ledger_url(), Net::lay_out(plan));
-        let relay = Relay::to(&direct).await?;
-        for machine in net.plan().all_machines() {
-            let path = net.machine_folder(machine.id.machine(machine.machine)).join("node.toml");
-            std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &relay.url))?;
-        }
-        net.start_ledger().await?;
-        net.start_members()?;
-        net.fund().await;
-        let stage = Stage { devnet: net };
+        let (stage, tower, relay) = behind_a_relay(spec, BY_HAND_BLOCK_MS).await?;
         let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
-        admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
-        admin.mine(1).await?;
-        let height = net.ledger_client().info().await?.height;
-        for id in [CHEAT, HONEST] {
-            net.wait_for_status(id, |it| it.ledger.as_ref().is_some_and(|it| it.height >= height))
-                .await;
-        }
         let (_, saved) = stage.pay(net.address(HONEST)).await?;
         let last = net.client(CHEAT)?.latest_snapshot().await?;
         let unsent = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
         let stuck = OtherLedger::copy_of(net).await?;
-        // Bound and never listening, so that it refuses every connection.
-        let nowhere = TcpSocket::new_v4()?;
-        nowhere.bind(([127, 0, 0, 1], 0).into())?;
-        relay.switch_to(&nowhere.local_addr()?.to_string());
+        let nowhere = cut(&relay)?;
 
         before_the_close(&tower, net, &unsent).await;
         net.close_with(CHEAT, last).await?;
@@ -168,6 +180,52 @@ async fn a_bypass_gives_a_lone_node_no_lease_after_a_mined_window() -> Result<()
     hurried.restart_the_member().await?;
     hurried.assert_nothing_is_saved(async {}).await;
     Ok(())
+}
+
+/// The nodes are cut off, and the watchtower has answered a stale close. The ledger's operator mines
+/// `blocks`, one more payment is saved, and the operator mines the rest once the lease is over.
+async fn assert_pays_what_a_lease_has_saved(spec: Spec, blocks: u64) -> Result<()> {
+    const BLOCK_MS: u64 = 6000;
+    let (stage, _tower, relay) = behind_a_relay(spec, BLOCK_MS).await?;
+    let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
+    let (stale, first) = stage.pay(net.address(HONEST)).await?;
+    let owed = stale.header.member_totals[HONEST.member] + 2 * PAYMENT;
+    let second = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
+    let _nowhere = cut(&relay)?;
+    net.close_with(CHEAT, stale).await?;
+    admin.mine(1).await?;
+    admin.mine(blocks).await?;
+    let (ledger, head) = (net.ledger_client(), net.plan().manifests[0].head_id());
+    let mine_until = async |blocks, is_there: &dyn Fn(&HeadStatus) -> bool| {
+        let probe = || async {
+            admin.mine(blocks).await?;
+            let status = ledger.head(head).await?.context("not open")?;
+            ensure!(is_there(&status), "the head is {status:?}");
+            Ok(())
+        };
+        wait_for(net.ledger(), probe).await
+    };
+    mine_until(1, &|head| head.certificate.number() >= first).await?;
+    net.save(CHEAT, &second).await?;
+    tokio::time::sleep(std::time::Duration::from_millis(5 * BLOCK_MS)).await;
+    mine_until(WINDOW_BLOCKS, &|head| head.settled_height.is_some()).await?;
+    assert_eq!(stage.payouts(net.address(HONEST)).await?, [owed]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_is_saved_while_a_mined_window_waits_is_paid() -> Result<()> {
+    assert_pays_what_a_lease_has_saved(spec(2), WINDOW_BLOCKS).await
+}
+
+#[tokio::test]
+async fn so_is_what_a_group_saves_then() -> Result<()> {
+    assert_pays_what_a_lease_has_saved(with_group(), WINDOW_BLOCKS).await
+}
+
+#[tokio::test]
+async fn a_guard_has_time_for_a_later_stage_in_a_window_that_is_mined_at_once() -> Result<()> {
+    assert_pays_what_a_lease_has_saved(spec(2), 1).await
 }
 
 #[derive(PartialEq)]
