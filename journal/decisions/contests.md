@@ -54,7 +54,27 @@ The simulator's case of a dear flood with rollbacks makes two waves by itself. I
 
 A certificate that comes after a pick waits for the next stage, even the member's own. So 0.9.0 won some cases that are now lost: a large gain that came after the pick at 3, or after the pick at 13 with a rollback to follow. It paid for those with the fees that liars could drain.
 
+## What a model tester found
+
+It ran real processes against the cases that the search leaves out. Four lost money or broke a stated rule, and each now has a test.
+
+| Case | Outcome | Fix |
+|---|---|---|
+| The nodes are cut off from the ledger, and its operator mines the window. The watchtower uses its last stage while the window waits at its last block, and the member saves once more under its lease. | 400 of 800 were paid, for a lone node and for a group | A window waits for leases with 27 blocks left |
+| The same, but the window is mined at once after the lease. The watchtower has used its first stage, and never sees another. | 400 of 800 | The last block waits until the run has lasted 3 s |
+| A source shows `exit` the end of a rival chain, which the ledger refuses. It outranks the firm's own kit, so nothing is offered. | 0 of 400 | `exit` falls back on the best of its files, as a node does |
+| A rollback erases a close that was on the ledger when `exit` began. | It closed below `--least-snapshot`. It also forgot the erased close's certificate, was paid 0 of 400, and exited 0 | It checks the least snapshot at each tip, and keeps each certificate that the ledger shows |
+
+Two other fixes for the first case were weighed. A watchtower could vouch for nothing once it sees a close, but a group does not wait for its watchtower. A follower could tell its leader, but the leader may save while that word is on its way.
+The chosen one makes a hurried window longer: with blocks of 20 s and no second `mine`, it ends 26 blocks after the lease, and not one.
+
+**A group's fuel** holds, by argument. Its three nodes can pay three contests in each of the first three stages, which with a close is 10 of 12 fees. When a stage begins, all three pick at once, and the queue keeps the highest.
+So each promise needs one fee of its stage, and has it. Later picks in the last stage can take the fee for `Settle`, which anyone can pay.
+
+**The first stage may take the last fee.** An `exit` that has only the two fees that it asks for can thus spend its second on a liar's certificate, and lack one at 26. Keeping that fee until 26 would mend it.
+But a guard with one fee and the right certificate would then wait for most of the window, and lose if it died meanwhile. So the rule stays, `exit` warns once its fuel is short, and the manual asks for six fees.
+
 ## Leads
 
-- Each node of a group picks for itself from one fuel key. By reading, a liar that shows each a different certificate in every stage can make that 12 contests. The first two stages take at most 6 of the reserve's 12 fees.
-- By reading, a follower that first sees a close with 3 blocks left picks at once. If its leader is cut off from the ledger and saves one more snapshot before it hears of that, the follower has no stage for it. That needs the ledger's operator to hurry the window.
+- `exit` keeps only the best of its files beside the best of all. A refused rival from one source or kit can still hide another's certificate. That takes a member that has signed two chains.
+- Nothing tells a guard that its ledger still has the old window.

@@ -88,7 +88,7 @@ impl<'a> Knowledge<'a> {
     }
 
     /// None if the ledger is as far, or holds a rival that these do not follow on from.
-    fn highest_accepted(&self, on_ledger: &HeadOnLedger) -> Option<&'a Certificate> {
+    pub fn highest_accepted(&self, on_ledger: &HeadOnLedger) -> Option<&'a Certificate> {
         self.best.into_iter().chain(self.own).find(|certificate| on_ledger.accepts(certificate))
     }
 }

@@ -1,6 +1,7 @@
 //! Leaving a head with no node: what an exit will do, and doing it.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
-use crate::follow::keep_guard;
+use crate::follow::{Leaving, keep_guard};
 use crate::{Best, KnownManifest, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
@@ -31,7 +32,7 @@ pub struct Exit {
     closer: SecretKey,
     fuel: SecretKey,
     ledger: LedgerClient,
-    may_close: bool,
+    leaving: Leaving,
     has_seen_close: AtomicBool,
 }
 
@@ -101,14 +102,27 @@ impl Exit {
             closer,
             fuel,
             ledger,
-            may_close: true,
+            leaving: Leaving { own: None, closes_from: Some(0) },
             has_seen_close: false.into(),
         })
     }
 
     /// If a rollback erases another member's close, it then waits for the next.
-    pub fn without_closing(self) -> Self {
-        Self { may_close: false, ..self }
+    pub fn without_closing(mut self) -> Self {
+        self.leaving.closes_from = None;
+        self
+    }
+
+    /// Likewise, for as long as its close would be on an earlier snapshot.
+    pub fn closing_from(mut self, snapshot: u64) -> Self {
+        self.leaving.closes_from = Some(snapshot);
+        self
+    }
+
+    /// For when the ledger refuses the best certificate, which a source may have shown from a rival chain.
+    pub fn falling_back_on(mut self, own: Arc<Certificate>) -> Self {
+        self.leaving.own = Some(own);
+        self
     }
 
     fn views(&self) -> Views {
@@ -156,7 +170,7 @@ impl Exit {
                 return ControlFlow::Break(Err(anyhow!(NOT_OPENED)));
             };
             // A turn may have overtaken the close.
-            if self.may_close
+            if self.leaving.closes_from.is_some()
                 && let Err(error) = self.require_a_say(&forecast, view, &best)
             {
                 return ControlFlow::Break(Err(error));
@@ -170,7 +184,7 @@ impl Exit {
             ControlFlow::Continue(())
         };
         let mut views = self.views();
-        keep_guard(&mut views, guard, best.clone(), self.may_close, until_final).await
+        keep_guard(&mut views, guard, best.clone(), &self.leaving, until_final).await
     }
 
     /// The ledger goes by the manifest of its own header, or of the certificate that comes with a close.
@@ -200,9 +214,9 @@ impl Exit {
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
         self.manifest.on_view(view);
         let (on_ledger, manifest) = (view.head.as_ref()?, self.manifest.get());
-        let (theirs, ours) = (&on_ledger.certificate.header, &best.header);
-        let is_higher = on_ledger.accepts(best);
-        let highest = if is_higher { ours } else { theirs };
+        let higher = self.leaving.knowledge(view, Some(best)).highest_accepted(on_ledger);
+        let theirs = &on_ledger.certificate.header;
+        let highest = higher.map_or(theirs, |it| &it.header);
         let (header, steps, blocks_until_paid) = match on_ledger.phase {
             Phase::Settled { .. } => (theirs, vec![], 0),
             _ if highest.last => (highest, vec![Step::Settle], 1),
@@ -210,8 +224,8 @@ impl Exit {
                 let window = manifest.at(highest.edition()).terms.window_blocks;
                 (highest, vec![Step::Close, Step::Settle], window + 2)
             }
-            Phase::Closed { blocks_left, .. } if is_higher && blocks_left > 0 => {
-                (ours, vec![Step::Contest, Step::Settle], blocks_left + 1)
+            Phase::Closed { blocks_left, .. } if higher.is_some() && blocks_left > 0 => {
+                (highest, vec![Step::Contest, Step::Settle], blocks_left + 1)
             }
             Phase::Closed { blocks_left, .. } => (theirs, vec![Step::Settle], blocks_left + 1),
         };
@@ -233,7 +247,7 @@ impl Exit {
             assets: manifest
                 .other_sums(&member.map(|it| header.member_amounts(it)).unwrap_or_default()),
             paid_to: Address::owner_only(self.funds),
-            fees: exit_fuel(view, &manifest, Some(best)).needs,
+            fees: exit_fuel(view, &manifest, higher).needs,
             fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),
             steps,
             blocks_until_paid,

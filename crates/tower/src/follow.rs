@@ -12,6 +12,30 @@ use crate::KnownManifest;
 /// The highest verified certificate so far.
 pub type Best = Option<Arc<Certificate>>;
 
+/// What `exit` goes by, and a watchtower has no use for.
+#[derive(Default)]
+pub(crate) struct Leaving {
+    /// The highest in the firm's own files, as [`Knowledge::own`].
+    pub own: Option<Arc<Certificate>>,
+    /// It closes an open head, if that would be on this snapshot or a later one.
+    pub closes_from: Option<u64>,
+}
+
+impl Leaving {
+    pub fn knowledge<'a>(
+        &'a self,
+        view: &HeadView,
+        best: Option<&'a Certificate>,
+    ) -> Knowledge<'a> {
+        let knows =
+            Knowledge { own: self.own.as_deref(), ..Knowledge::of_certificate(best, false) };
+        let closing = view.head.as_ref().zip(self.closes_from).is_some_and(|(head, least)| {
+            knows.highest_accepted(head).unwrap_or(&head.certificate).number() >= least
+        });
+        Knowledge { closing, ..knows }
+    }
+}
+
 /// Contests and settles with the best certificate, and never closes. It needs no disk.
 pub async fn guard_alone(
     ledger: &LedgerClient,
@@ -22,7 +46,7 @@ pub async fn guard_alone(
     let manifest = Manifest::clone(&known.get());
     let mut views = Views::new(ledger, &manifest, fuel_key.public());
     let guard = Guard::new(manifest, fuel_key, None);
-    keep_guard(&mut views, guard, best, false, |view, _, _| {
+    keep_guard(&mut views, guard, best, &Leaving::default(), |view, _, _| {
         known.on_view(view);
         ControlFlow::Continue(())
     })
@@ -30,12 +54,11 @@ pub async fn guard_alone(
 }
 
 /// Runs `guard` at every view of the ledger and for every better certificate, until `at_view` breaks.
-/// With `closing`, it also closes an open head.
 pub(crate) async fn keep_guard<T>(
     views: &mut Views,
     mut guard: Guard,
     mut best: watch::Receiver<Best>,
-    closing: bool,
+    leaving: &Leaving,
     mut at_view: impl FnMut(&HeadView, &Guard, &Lookout) -> ControlFlow<T>,
 ) -> T {
     let offers = Offers::start(views.client());
@@ -46,9 +69,7 @@ pub(crate) async fn keep_guard<T>(
         }
         view = loop {
             let certificate = best.borrow_and_update().clone();
-            for transfer in
-                guard.offers(&view, &Knowledge::of_certificate(certificate.as_deref(), closing))
-            {
+            for transfer in guard.offers(&view, &leaving.knowledge(&view, certificate.as_deref())) {
                 offers.send(transfer);
             }
             tokio::select! {

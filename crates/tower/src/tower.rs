@@ -19,7 +19,7 @@ use headwater_threads::blocking;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::follow::keep_guard;
+use crate::follow::{Leaving, keep_guard};
 use crate::routes;
 use crate::sentry::Sentry;
 use crate::vault::Folder;
@@ -106,13 +106,14 @@ impl Tower {
         };
         let router = routes::router(sentry.clone(), token, staging.clone());
         let kit = KitFile { path: kit_path, best_at_start: best_number(&sentry) };
+        let never_leaving = Leaving::default();
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
             _ = async {
                 tokio::join!(keep_folder_current(&sentry, &kit), take_up_kit(&sentry, &kit.path))
             } => {}
             program = staging.successor() => return Ok(Some(program)),
-            () = keep_guard(&mut views, guard, sentry.best(), false, at_view) => {}
+            () = keep_guard(&mut views, guard, sentry.best(), &never_leaving, at_view) => {}
         }
         // The vault has all that the kit does, so a file that hangs or fails must not spoil a stop.
         if let Ok(Err(error)) = timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await {

@@ -65,9 +65,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             ledger.info().await?;
         }
         let exit = Exit::new(ledger, search.manifest.clone(), key, fuel_key).await?;
-        let exit = if args.yes { exit } else { exit.without_closing() };
+        let exit =
+            if args.yes { exit.closing_from(args.least_snapshot) } else { exit.without_closing() };
         let known = exit.manifest();
         let mut troubles = Vec::from_iter(unread.into_iter().chain(search.learn(&known)?));
+        let exit = exit.falling_back_on(search.best());
         troubles.extend(search.ask().await);
         let forecast = exit.forecast(&search.best()).await?;
         let warnings = [troubles.clone(), warnings(&forecast, &search.best())].concat();
@@ -106,8 +108,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     "the head is {}; {} blocks to go",
                     now.phase, now.blocks_until_final
                 ));
-                if !args.yes && now.steps.contains(&Step::Close) {
-                    out.progress("a rollback has erased the close: waiting for another. To close the head, run this with --yes");
+                let advice = match now.snapshot < args.least_snapshot {
+                    true => Some("The newest snapshot that can be used is below --least-snapshot"),
+                    false => (!args.yes).then_some("To close the head, run this with --yes"),
+                };
+                if let Some(advice) = advice.filter(|_| now.steps.contains(&Step::Close)) {
+                    out.progress(format_args!(
+                        "a rollback has erased the close: waiting for another. {advice}"
+                    ));
                 }
                 if now.fuel < now.fees {
                     out.progress(format_args!("warning: {}", fuel_advice(now)));

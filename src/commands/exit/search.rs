@@ -139,8 +139,11 @@ impl Search {
             }
         };
         let follow_blocks = async {
+            // A rollback can take the ledger's certificate off it again.
+            tip.mark_changed();
             while tip.changed().await.is_ok() {
                 self.found.learn(&known.get());
+                let _ = self.found.consider(tip.borrow().on_ledger.clone());
             }
         };
         tokio::join!(join_all(self.sources.iter().map(keep_asking)), follow_blocks);

@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use headwater_format::Header;
+
 use super::*;
 use crate::support::BINARY;
 
@@ -26,15 +28,42 @@ async fn outcome_of(stage: &Stage, arguments: &str) -> Result<(Option<i32>, Valu
     Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
 }
 
-#[tokio::test]
-async fn a_source_that_shows_nothing_newer_takes_no_warning_away() -> Result<()> {
-    let (stage, _) = paid_between_two_kits().await?;
-    let kit = ExitKit::read(&stage.devnet.folder(HONEST).join("old.json"))?;
+/// Gives the option that asks it.
+async fn source_of(kit: ExitKit) -> Result<String> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let ask = format!("--ask-node http://{},token", listener.local_addr()?);
     let answer = axum::routing::get(async move || axum::Json(kit.clone()));
     let source = axum::Router::new().route("/v1/exit-kit", answer);
     tokio::spawn(axum::serve(listener, source).into_future());
+    Ok(ask)
+}
+
+/// The cheat has closed with that kit's certificate, in the newest of the blocks made by hand.
+async fn close_by_hand(stage: &Stage, kit: &str) -> Result<()> {
+    let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    net.close_with(CHEAT, ExitKit::read(&net.folder(HONEST).join(kit))?.certificate).await?;
+    admin.mine(1).await?;
+    Ok(())
+}
+
+/// Returns once it has followed the head for a block.
+async fn start_exit(stage: &Stage, arguments: &str) -> Process {
+    let (folder, ledger) = (stage.devnet.folder(HONEST), stage.devnet.plan().ledger_url());
+    let at = folder.display();
+    let exit = format!(
+        "exit {at}/old.json --key {at}/head.key --fuel-key {at}/fuel.key --ledger {ledger} {arguments}"
+    );
+    let exit = background(&Vec::from_iter(exit.split_whitespace()), &folder.join("exit.log"));
+    wait_for_log(&exit, "blocks to go").await;
+    exit
+}
+
+#[tokio::test]
+async fn a_source_that_shows_nothing_newer_takes_no_warning_away() -> Result<()> {
+    let (stage, _) = paid_between_two_kits().await?;
+    let kit = ExitKit::read(&stage.devnet.folder(HONEST).join("old.json"))?;
+    let ask = source_of(kit).await?;
 
     let dry_run = format!("exit old.json {EXIT} --dry-run");
     let alone = stage.result_of(&dry_run).await?;
@@ -67,5 +96,64 @@ async fn an_exit_fails_if_it_knows_that_the_head_settled_too_low() -> Result<()>
         assert_eq!((status, text(&paid["amount"])), (Some(1), "0"));
         assert_eq!(paid["passed_over"], number);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_erased_close_lets_no_exit_close_below_its_least_snapshot() -> Result<()> {
+    let (stage, saved) = paid_between_two_kits().await?;
+    let (ledger, admin) = (stage.devnet.ledger_client(), stage.devnet.ledger_admin()?);
+    close_by_hand(&stage, "old.json").await?;
+    let exit = start_exit(&stage, &format!("--yes --least-snapshot {saved}")).await;
+    admin.roll_back(Rollback::new(1, Erased::Drop)).await?;
+    wait_for_log(&exit, "the head is open").await;
+    for _ in 0..3 {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert_eq!(ledger.info().await?.queued, 0, "it has offered a close");
+        admin.mine(1).await?;
+    }
+    wait_for_log(&exit, "below --least-snapshot").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_exit_keeps_a_certificate_that_a_rollback_takes_off_the_ledger() -> Result<()> {
+    let (stage, _) = paid_between_two_kits().await?;
+    let admin = stage.devnet.ledger_admin()?;
+    close_by_hand(&stage, "new.json").await?;
+    let exit = start_exit(&stage, "").await;
+    admin.roll_back(Rollback::new(1, Erased::Drop)).await?;
+    close_by_hand(&stage, "old.json").await?;
+    admin.set_block_ms(stage.devnet.plan().spec.ledger.block_ms).await?;
+    stage.see_dispute_through(0).await?;
+    let ended = wait_for(None, || async { exit.exit_status().context("it still runs") }).await?;
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT], "{ended}");
+    Ok(())
+}
+
+/// The member once signed another chain, and lost its disk. The ledger no longer takes that chain.
+#[tokio::test]
+async fn a_source_hides_no_kit_behind_a_rival_that_the_ledger_refuses() -> Result<()> {
+    let (stage, _) = paid_between_two_kits().await?;
+    let plan = stage.devnet.plan();
+    let header = Header { number: 1_000_000, ..Header::first(&plan.manifests[0]) };
+    let signer = |member| &plan.member(MemberId { head: 0, member }).head_key;
+    let signatures = (0..3).map(|member| header.signed_by(signer(member))).collect();
+    let rival = Certificate { header, signatures, unpaid: Vec::new() };
+    let ask = source_of(ExitKit::of(&plan.manifests[0], rival).context("no kit")?).await?;
+    let old = ExitKit::read(&stage.devnet.folder(HONEST).join("old.json"))?;
+    stage.devnet.close_with(CHEAT, old.certificate).await?;
+    stage.wait_for_dispute(0).await?;
+
+    let exit = format!("exit new.json {EXIT} {ask}");
+    let forecast = stage.result_of(&format!("{exit} --dry-run")).await?;
+    let hurry = async {
+        let blocks_left = |head: &HeadStatus| head.blocks_left.is_some_and(|it| it < 880);
+        stage.wait_for_head(blocks_left).await?;
+        stage.see_dispute_through(0).await
+    };
+    let ((_, paid), ()) = tokio::try_join!(outcome_of(&stage, &exit), hurry)?;
+    assert_eq!(paid["amount"], PAYMENT.to_string());
+    assert_eq!(forecast["forecast"]["amount"], paid["amount"]);
     Ok(())
 }

@@ -1,8 +1,10 @@
 //! Certificates that a liar shows during the window, to a whole guard on the real ledger.
 
+use std::cmp::Ordering;
+
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Certificate, Entry, Operation, Phase};
-use headwater_guard::{Guard, reserve_amount};
+use headwater_guard::{Guard, Knowledge, reserve_amount};
 use headwater_ledger::{Erased, Flood, Rollback, testkit};
 
 use crate::world::{EUR, STAKE, WINDOW, World};
@@ -217,6 +219,43 @@ fn a_guard_that_restarts_picks_once_more() {
         let fuel = head.members[1].fuel.clone();
         head.members[1].guard = Guard::new(head.script.manifest.clone(), fuel, None);
         assert_eq!(drip_until(&mut world, 0), [20, 13, 3]);
+    }
+}
+
+/// Each node picks for itself. Their key has the reserve, less the fee for a close of their own.
+#[test]
+fn liars_who_feed_a_groups_nodes_in_turn_leave_a_fee_for_each_stage() {
+    for (fortune_at, paid_before) in [(26, 3), (13, 6), (3, 9)] {
+        let mut world = closed_with(false, &[4 * fee(), 4 * fee(), 3 * fee()]);
+        let (head, mut contests) = (&world.heads[0], 0);
+        let guard = || Guard::new(head.script.manifest.clone(), head.members[1].fuel.clone(), None);
+        let mut nodes = [(); 3].map(|()| (guard(), head.best.clone()));
+        for left in (1..=WINDOW).rev() {
+            // Every node has something new when the fortune comes, and the last has that.
+            for (place, (_, best)) in (0..).zip(&mut nodes) {
+                match left.cmp(&fortune_at) {
+                    Ordering::Equal if place == 2 => show_a_fortune(&mut world),
+                    Ordering::Equal => show_a_cent(&mut world),
+                    Ordering::Greater if is_turn_of(place, left) => show_a_cent(&mut world),
+                    _ => continue,
+                }
+                *best = world.heads[0].best.clone();
+            }
+            let view = world.heads[0].view(&world.ledger, 1);
+            for (guard, best) in &mut nodes {
+                let offers = guard.offers(&view, &Knowledge::of_certificate(Some(best), false));
+                offers.into_iter().for_each(|it| _ = world.ledger.offer(it));
+            }
+            let before = on_ledger(&world);
+            world.ledger.mine();
+            contests += u64::from(on_ledger(&world) != before && left > fortune_at);
+        }
+        assert_eq!(contests, paid_before);
+        assert_settles_on_best(world);
+    }
+
+    fn is_turn_of(place: u64, left: u64) -> bool {
+        [WINDOW, 26, 13].contains(&(left + place))
     }
 }
 
