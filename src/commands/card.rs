@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_once};
+use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_key, write_once};
 use headwater_format::{MemberCard, MemberKeys, PublicKey, SecretKey, Signature, VERSION};
 use headwater_node::{GROUP_SIZE, check_name, check_peer_address};
 use serde::{Deserialize, Serialize};
@@ -19,14 +19,16 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Start a card, on the node's machine.
+    /// Start a card, on the node's machine. It makes head.key and fuel.key if they are missing.
     New {
         /// The card to make.
         file: PathBuf,
-        #[arg(long, value_name = "FILE", default_value = "head.key")]
-        head_key: PathBuf,
-        #[arg(long, value_name = "FILE", default_value = "fuel.key")]
-        fuel_key: PathBuf,
+        /// A key that exists, in place of head.key.
+        #[arg(long, value_name = "FILE")]
+        head_key: Option<PathBuf>,
+        /// A key that exists, in place of fuel.key.
+        #[arg(long, value_name = "FILE")]
+        fuel_key: Option<PathBuf>,
         /// The public key of the funds key, as `headwater keygen` printed it.
         #[arg(long, value_name = "PUBLIC_KEY")]
         funds: PublicKey,
@@ -104,7 +106,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (file, card, next) = match args.step {
         Step::New { file, head_key, fuel_key, funds, name, address } => {
             name.as_deref().map(check_name).transpose().context("--name")?;
-            let card = draft(&read_key(&head_key)?, &read_key(&fuel_key)?, funds, address)?;
+            check_addresses(&address).context("--address")?;
+            let key = |given: Option<PathBuf>, usual: &str| {
+                // A card that exists has its keys, wherever they are.
+                if given.is_none() && !Path::new(usual).exists() && !file.exists() {
+                    write_key(Path::new(usual), &SecretKey::generate())?;
+                    out.progress(format_args!("made {usual}: back it up"));
+                }
+                read_key(&given.unwrap_or(usual.into()))
+            };
+            let (head, fuel) = (key(head_key, "head.key")?, key(fuel_key, "fuel.key")?);
+            let card = draft(&head, &fuel, funds, address)?;
             // An earlier run's card may have been signed since.
             let funds_proof = CardFile::read(&file).ok().and_then(|it| it.funds_proof);
             let card = CardFile { name, funds_proof, ..card };
@@ -137,7 +149,6 @@ fn draft(
     funds: PublicKey,
     address: Vec<String>,
 ) -> Result<CardFile> {
-    check_addresses(&address).context("--address")?;
     let keys = MemberKeys { head: head.public(), fuel: fuel.public(), funds };
     ensure!(
         keys.head != keys.fuel && funds != keys.head && funds != keys.fuel,

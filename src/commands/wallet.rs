@@ -54,13 +54,20 @@ enum Action {
         /// Only check the file, the keys, tokens and certificates that it names, and that there is a journal.
         #[arg(long)]
         check: bool,
+        /// If there is no journal, make one as `wallet init --first` does: the accounts have paid no id in an earlier head, and replace no others that have.
+        #[arg(long, conflicts_with = "check")]
+        first: bool,
     },
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    if matches!(args.action, Action::Serve { check: false }) {
+    if matches!(args.action, Action::Serve { check: false, .. }) {
         headwater_http::listen_for_hangups()?;
         super::end_start_at_signals()?;
+    }
+    if matches!(args.action, Action::Serve { first: true, .. }) {
+        // A setup of its own, as its connections end with this runtime.
+        super::block_on(Setup::load(&args.config)?.init(Past::Nowhere, &[], &[]))?;
     }
     let setup = Setup::load(&args.config)?;
     let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());
@@ -91,7 +98,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             start_logging(out);
             super::block_on(super::moving::run(args, &setup, out))
         }
-        Action::Serve { check: true } => {
+        Action::Serve { check: true, .. } => {
             super::block_on(setup.check())?;
             out.result(
                 &json!({ "head": setup.head, "accounts": accounts, "head_addresses": named }),
@@ -99,7 +106,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             );
             Ok(())
         }
-        Action::Serve { check: false } => super::serve_on(&mut runtime(), async {
+        Action::Serve { check: false, .. } => super::serve_on(&mut runtime(), async {
             start_logging(out);
             // It would otherwise start at the first question to the ledger.
             headwater_ledger_net::ledger_thread();

@@ -1,13 +1,16 @@
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
-use headwater_files::{read_key, read_manifest};
-use headwater_http::{Listener, TlsFiles, Token, may_listen, on_hangup};
+use anyhow::{Context, Result};
+use headwater_files::{read_key, read_manifest, read_toml};
+use headwater_http::{Listener, ServiceUrl, TlsFiles, Token, may_listen, on_hangup};
+use headwater_ledger_net::LedgerClient;
 use headwater_release::{Folder, Image};
 use headwater_tower::{Tower, TowerConfig, guard_early};
+use serde::Deserialize;
 use serde_json::json;
+use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
 
 use super::client::LedgerArgs;
@@ -22,15 +25,18 @@ const TOKEN_RETRY: Duration = Duration::from_secs(1);
 /// Run it on another machine than the member's node. It needs no key of the member's.
 #[derive(clap::Args)]
 pub struct Args {
+    /// The TOML file that `headwater configure --tower` wrote, in place of all the options.
+    #[arg(conflicts_with_all = ["manifest", "fuel_key", "data", "listen", "token_file", "tls_certificate", "tls_key"])]
+    config: Option<PathBuf>,
     /// The head's manifest.
-    #[arg(long, value_name = "FILE")]
-    manifest: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "config")]
+    manifest: Option<PathBuf>,
     /// A key of the watchtower's own, with money on the main ledger for fees.
-    #[arg(long, value_name = "FILE")]
-    fuel_key: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "config")]
+    fuel_key: Option<PathBuf>,
     /// Where it keeps the certificate, and writes exit-kit.json.
-    #[arg(long, value_name = "FOLDER")]
-    data: PathBuf,
+    #[arg(long, value_name = "FOLDER", required_unless_present = "config")]
+    data: Option<PathBuf>,
     /// Any address but loopback needs TLS.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7402")]
     listen: SocketAddr,
@@ -47,40 +53,95 @@ pub struct Args {
     ledger: LedgerArgs,
 }
 
+/// The options, from the command line or from a file.
+struct Settings {
+    manifest: PathBuf,
+    fuel_key: PathBuf,
+    data: PathBuf,
+    listen: SocketAddr,
+    token_file: Option<PathBuf>,
+    tls: Option<TlsFiles>,
+    ledger: LedgerClient,
+}
+
+#[serde_as]
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    manifest: PathBuf,
+    fuel_key: PathBuf,
+    data: PathBuf,
+    listen: SocketAddr,
+    token_file: Option<PathBuf>,
+    tls: Option<TlsFiles>,
+    #[serde_as(as = "OneOrMany<Same>")]
+    ledger: Vec<ServiceUrl>,
+    ledger_ca_file: Option<PathBuf>,
+}
+
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let key_file = args.fuel_key.clone();
     run_guard(
         out,
-        || read_key(&key_file),
+        || read_key(&args.settings()?.fuel_key),
         || match crate::arguments::is_trial() {
-            true => check_start(&args).map(|()| None),
-            false => watch(args, out),
+            true => check_start(&args.settings()?).map(|()| None),
+            false => watch(args.settings()?, out),
         },
     )
 }
 
 impl Args {
-    fn tls(&self) -> Option<TlsFiles> {
-        Some(TlsFiles { certificate: self.tls_certificate.clone()?, key: self.tls_key.clone()? })
+    fn settings(&self) -> Result<Settings> {
+        if let Some(path) = &self.config {
+            return Settings::read(path);
+        }
+        let required = |path: &Option<PathBuf>| path.clone().expect("the parser requires it");
+        let tls = self.tls_certificate.clone().zip(self.tls_key.clone());
+        Ok(Settings {
+            manifest: required(&self.manifest),
+            fuel_key: required(&self.fuel_key),
+            data: required(&self.data),
+            listen: self.listen,
+            token_file: self.token_file.clone(),
+            tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+            ledger: self.ledger.client()?,
+        })
+    }
+}
+
+impl Settings {
+    /// Relative paths in the file start at its folder.
+    fn read(path: &Path) -> Result<Self> {
+        let (mut file, folder): (File, _) = (read_toml(path)?, path.parent().unwrap_or(path));
+        file.tls.iter_mut().for_each(|tls| tls.resolve_paths(folder));
+        let ca_file = file.ledger_ca_file.map(|it| folder.join(it));
+        let ledger = LedgerClient::new(ServiceUrl::list(&file.ledger), ca_file.as_deref());
+        Ok(Self {
+            manifest: folder.join(file.manifest),
+            fuel_key: folder.join(file.fuel_key),
+            data: folder.join(file.data),
+            listen: file.listen,
+            token_file: file.token_file.map(|it| folder.join(it)),
+            tls: file.tls,
+            ledger: ledger.with_context(|| format!("{}: `ledger`", path.display()))?,
+        })
     }
 }
 
 /// Reads all that a start needs from outside the data folder. It is safe beside a running watchtower.
-fn check_start(args: &Args) -> Result<()> {
+fn check_start(args: &Settings) -> Result<()> {
     read_manifest(&args.manifest)?;
     read_key(&args.fuel_key)?;
-    args.ledger.client()?;
     args.token_file.as_deref().map(Token::read).transpose()?;
-    Listener::check(args.listen, args.tls().as_ref())?;
+    Listener::check(args.listen, args.tls.as_ref())?;
     may_listen(args.listen)
 }
 
-fn watch(args: Args, out: Output) -> Result<Option<Image>> {
-    let tls = args.tls();
+fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
     let runtime = tokio::runtime::Runtime::new()?;
     let shutdown = runtime.block_on(async { super::stop_signal() })?;
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
-    let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
+    let (head, ledger) = (manifest.head_id(), args.ledger);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
     let release = headwater_node::release();
     if let Some(program) =
@@ -107,7 +168,7 @@ fn watch(args: Args, out: Output) -> Result<Option<Image>> {
         data: args.data,
         release,
         listen: args.listen,
-        tls,
+        tls: args.tls,
         token,
     };
     super::block_on_runtime(runtime, async {

@@ -3,10 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
-use headwater_files::{Readers, make_way, replace, write_new};
+use anyhow::{Context, ensure};
+use headwater_files::{Readers, read_secret, write_new};
+use rcgen::{CertificateParams, KeyPair};
+use rustls::client::verify_server_name;
 use rustls::crypto::aws_lc_rs;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -23,14 +26,34 @@ pub struct TlsFiles {
 }
 
 impl TlsFiles {
-    /// Makes a new key and a certificate for `hosts` (names or IP addresses). Clients take the
-    /// certificate as their CA file.
+    /// Makes a key and a certificate for `hosts` (names or IP addresses), which does not expire.
+    /// Clients take the certificate as their CA file. Files that exist are kept, and must fit.
     pub fn create_self_signed(&self, hosts: &[String]) -> anyhow::Result<()> {
-        let made =
-            rcgen::generate_simple_self_signed(hosts).context("cannot make a certificate")?;
-        write_new(&self.key, made.signing_key.serialize_pem(), Readers::OwnerOnly)?;
-        make_way(&self.certificate, || false)?;
-        replace(&self.certificate, made.cert.pem(), Readers::Anyone)
+        let names = hosts.iter().map(|host| {
+            ServerName::try_from(host.as_str())
+                .with_context(|| format!("no certificate can name the host {host:?}"))
+        });
+        let names = names.collect::<anyhow::Result<Vec<_>>>()?;
+        if !self.certificate.exists() {
+            if !self.key.exists() {
+                write_new(&self.key, KeyPair::generate()?.serialize_pem(), Readers::OwnerOnly)?;
+            }
+            let key = KeyPair::from_pem(&read_secret(&self.key)?)
+                .with_context(|| format!("{} is not a PEM private key", self.key.display()))?;
+            let certificate = CertificateParams::new(hosts)?.self_signed(&key)?;
+            write_new(&self.certificate, certificate.pem(), Readers::Anyone)?;
+        }
+        self.acceptor()?;
+        let found = CertificateDer::from_pem_file(&self.certificate)?;
+        let found = ParsedCertificate::try_from(&found)?;
+        for (name, host) in names.iter().zip(hosts) {
+            ensure!(
+                verify_server_name(&found, name).is_ok(),
+                "{} does not name {host}: remove it and its copies to have a new one made",
+                self.certificate.display()
+            );
+        }
+        Ok(())
     }
 
     /// Takes relative paths to start at `folder`.

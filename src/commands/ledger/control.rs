@@ -35,9 +35,11 @@ pub(super) enum Control {
         #[command(flatten)]
         target: Target,
     },
-    /// Give an address new money, as one entry for each amount.
+    /// Give addresses new money, as one entry for each amount.
     Faucet {
-        address: HeadAddress,
+        /// One, or several with commas between. Each gets all the amounts.
+        #[arg(value_parser = addresses)]
+        addresses: Addresses,
         #[arg(required = true, value_parser = amount)]
         amounts: Vec<String>,
         #[command(flatten)]
@@ -102,6 +104,13 @@ pub(super) struct Admin {
     admin_token_file: PathBuf,
 }
 
+#[derive(Clone)]
+pub(super) struct Addresses(Vec<HeadAddress>);
+
+fn addresses(text: &str) -> anyhow::Result<Addresses> {
+    Ok(Addresses(text.split(',').map(str::parse).collect::<Result<_, _>>()?))
+}
+
 impl Target {
     fn client(&self) -> anyhow::Result<LedgerClient> {
         LedgerClient::new(&self.url, self.ca_file.as_deref())
@@ -144,12 +153,14 @@ impl Control {
                     format_args!("amount   {}\nentries  {}", unit.show(amount), entries.len()),
                 );
             }
-            Self::Faucet { address, amounts, asset, admin } => {
+            Self::Faucet { addresses, amounts, asset, admin } => {
                 let unit = asset.look_up(admin.target.client()?.units()).await?;
-                let (address, asset) = (address.plain(), unit.asset);
-                let entry =
-                    |text: &String| Ok(Entry { amount: amount_in(&unit, text)?, address, asset });
-                let entries = amounts.iter().map(entry).collect::<anyhow::Result<Vec<_>>>()?;
+                let (asset, mut entries) = (unit.asset, Vec::new());
+                for address in addresses.0.into_iter().map(HeadAddress::plain) {
+                    for text in &amounts {
+                        entries.push(Entry { amount: amount_in(&unit, text)?, address, asset });
+                    }
+                }
                 let ids = admin.client()?.faucet(&entries).await?;
                 let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
                 out.result(&json!({ "entries": ids }), lines.join("\n"));

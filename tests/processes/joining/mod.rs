@@ -1,5 +1,8 @@
 //! Firms set up a head with the commands of `docs/join.md`, each in a folder of its own.
 
+mod manual;
+mod parts;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
