@@ -143,6 +143,7 @@ What a caller is told, and what it may ask.
 - [Reviewing a payment file](decisions/payment-files.md)
 - [What one run of `pay` costs](decisions/a-commands-cost.md)
 - [Pages that say what is so](decisions/truthful-pages.md)
+- [Setting a firm up with no edits](decisions/setting-up.md)
 - [Showing a slow head](decisions/showing-a-slow-head.md)
 - [Serving books and sub-accounts](decisions/serving-books-and-sub-accounts.md)
 - [Which defaults of commands and libraries are unsafe](decisions/defaults-of-commands-and-libraries.md)

@@ -158,7 +158,9 @@ impl Site {
         let [node_files, tower_files, wallet_files] = [
             self.nodes.files(self, tower_table.as_deref())?,
             tower_folder.as_ref().map_or(Ok(Vec::new()), |it| tower::files(self, &tower, it))?,
-            wallet_folders.as_ref().map_or(Ok(Vec::new()), |it| wallets::files(self, &wallets, it))?,
+            wallet_folders
+                .as_ref()
+                .map_or(Ok(Vec::new()), |it| wallets::files(self, &wallets, it))?,
         ];
         let mut all = node_files.iter().chain(&tower_files).chain(&wallet_files);
         all.try_for_each(File::check_is_free)?;
@@ -229,7 +231,8 @@ impl Site {
         for (name, address) in accounts {
             writeln!(text, "The account {name} is paid at {address}\n")?;
         }
-        text += "Then run each of these on its own machine, with the files of that TOML file's folder:";
+        text +=
+            "Then run each of these on its own machine, with the files of that TOML file's folder:";
         let show = |path: &PathBuf| path.display().to_string();
         tower.iter().try_for_each(|it| write!(text, "\n  headwater watch {}", show(&it.0)))?;
         nodes.iter().try_for_each(|it| write!(text, "\n  headwater node {}", show(it)))?;

@@ -70,8 +70,9 @@ impl Nodes {
         let example = "# [tower]\n# url = \"https://tower.example.com:7402\"\n\
                        # token_file = \"tower.token\"\n# ca_file = \"tower.pem\"";
         let wallets = wallets::FOLDERS[..args.wallet.len()].iter();
-        let wallet_tokens: String =
-            wallets.map(|it| format!("  {{ file = \"{it}.token\", scope = \"pay\" }},\n")).collect();
+        let wallet_tokens: String = wallets
+            .map(|it| format!("  {{ file = \"{it}.token\", scope = \"pay\" }},\n"))
+            .collect();
         let tls = self.api.tls_line(r#"tls = { certificate = "api.pem", key = "api.key" }"#);
         let ledger_ca = ca_line(args.ledger_ca_file.as_deref(), &args.folder)?;
         let file = |at: usize| {
@@ -95,7 +96,7 @@ impl Nodes {
                 ("TOWER", tower.unwrap_or(example)),
             ];
             let path = args.folder.join(format!("node{suffix}.toml"));
-Ok(site.settings(path, fill(TEMPLATE, &values)?))
+            Ok(site.settings(path, fill(TEMPLATE, &values)?))
         };
         (0..self.own.len()).map(file).collect()
     }

@@ -37,6 +37,7 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn each_folder_has_only_its_own_secrets_and_they_are_private() {
     let (_held, folder, configure) = ready("node.example:7401");
     run(&folder, &format!("{configure} {PARTS}"));
+    run(&folder, "node --check");
     let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (path, contents) in files_in(&folder) {
         if path.extension().is_some_and(|it| it == "key" || it == "token") {
