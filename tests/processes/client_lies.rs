@@ -3,17 +3,21 @@
 use std::time::Duration;
 
 use axum::body::Bytes;
+use axum::handler::Handler;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use headwater_client::api::{Condition, History};
+use headwater_client::api::{Condition, History, Payment, PaymentsQuery};
 use headwater_client::wallet::Wallet;
 use headwater_client::{Client, Error};
 use headwater_format::{
-    Answer, Body, EntryId, Hash, Manifest, Output, Rejection, Transfer, TransferId, decode, encode,
+    Address, Answer, Body, EntryId, Hash, Link, Manifest, Offer, Output, Rejection, SecretKey,
+    Transfer, TransferId, decode, encode,
 };
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
+
+const LATE: u64 = 999_999;
 
 struct Head(Net);
 
@@ -71,6 +75,19 @@ async fn deliver(client: &Client, transfer: &Transfer) -> Result<Answer, Error> 
     client.deliver(&encode(transfer), Instant::now() + Duration::from_secs(60)).await
 }
 
+async fn serve<T: 'static>(answer: impl Handler<T, ()>) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    url
+}
+
+async fn pass_on(to: &str, method: Method, path: &str, headers: HeaderMap) -> (StatusCode, Bytes) {
+    let http = headwater_http::client_builder(to, None).unwrap().build().unwrap();
+    let reply = http.request(method, format!("{to}{path}")).headers(headers).send().await.unwrap();
+    (reply.status(), reply.bytes().await.unwrap())
+}
+
 #[derive(Clone)]
 struct Liar {
     to: String,
@@ -83,13 +100,10 @@ struct Liar {
 
 impl Liar {
     async fn start(self) -> String {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let answer = move |method: Method, uri: Uri, headers: HeaderMap, _: Bytes| async move {
+        serve(move |method: Method, uri: Uri, headers: HeaderMap, _: Bytes| async move {
             self.answer(method, &uri.to_string(), headers).await
-        };
-        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-        url
+        })
+        .await
     }
 
     async fn answer(&self, method: Method, path: &str, headers: HeaderMap) -> (StatusCode, Bytes) {
@@ -107,10 +121,7 @@ impl Liar {
         }
         let swaps = is_receipt && case["receipt"] == "stranger";
         let asked = if swaps { format!("/v1/transfers/{stranger}/receipt") } else { path.into() };
-        let http = headwater_http::client_builder(to, None).unwrap().build().unwrap();
-        let reply = http.request(method, format!("{to}{asked}")).headers(headers);
-        let reply = reply.send().await.unwrap();
-        let (status, bytes) = (reply.status(), reply.bytes().await.unwrap());
+        let (status, bytes) = pass_on(to, method, &asked, headers).await;
         let with = |name: &str, value| {
             let mut said: Value = serde_json::from_slice(&bytes).unwrap();
             said[name] = value;
@@ -121,11 +132,20 @@ impl Liar {
             Some("starts_late") if path == "/v1/status" => {
                 with("history_from", json!(snapshot + 1))
             }
+            Some(lie) if path == "/v1/status" && lie.starts_with("fakes") => {
+                with("snapshot_height", json!(LATE))
+            }
             Some(lie) if path.starts_with("/v1/history") && !path.ends_with("limit=1") => {
                 let mut page: History = decode(&bytes).unwrap();
                 page.rounds.retain(|it| lie != "hides_snapshot" || !it.transfers.contains(id));
                 for round in page.rounds.iter_mut().filter(|_| lie == "hides_id") {
                     round.transfers.retain(|it| it != id);
+                }
+                if let Some(last) = page.rounds.last_mut().filter(|_| lie.starts_with("fakes")) {
+                    last.header.ledger_height = LATE;
+                    if lie == "fakes_certificate" {
+                        last.certificate.as_mut().unwrap().header = last.header.clone();
+                    }
                 }
                 encode(&page).into()
             }
@@ -198,7 +218,6 @@ async fn only_the_caller_says_whom_to_believe() {
     for outcome in [
         deliver(&client.for_head(head.manifest().head_id()), &paid).await.map(drop),
         deliver(&client, &paid).await.map(drop),
-        client.payments(&address, &Default::default()).await.map(drop),
         client.deposit(Default::default()).await.map(drop),
         client.withdrawal(0).await.map(drop),
         sender.submit(&[(0, encode(&paid))]).await,
@@ -223,5 +242,129 @@ async fn a_later_manifest_is_followed_if_the_known_keys_sign_it() {
         sleep(Duration::from_millis(100)).await;
     }
     let (paid, snapshot) = head.pay(100_000).await;
-    assert_eq!(deliver(&head.wary(&head.url()), &paid).await.unwrap(), Answer::Saved { snapshot });
+    let (client, payee) = (head.wary(&head.url()), head.0.address(member(1)));
+    assert_eq!(deliver(&client, &paid).await.unwrap(), Answer::Saved { snapshot });
+    assert_eq!(feed_of(&client, payee).await, feed_of(&head.own(), payee).await);
+}
+
+#[tokio::test]
+async fn a_time_or_a_date_as_a_height_is_not_sent() {
+    let head = Head::start().await;
+    let (id, own) = (head.manifest().head_id(), head.0.address(member(0)));
+    let reserve = |until| {
+        let offer = Offer { taker: head.0.address(member(1)), price: None, until: Some(until) };
+        move |body: &mut Body| {
+            body.outputs[0].address = own;
+            body.outputs[0].offer = Some(offer.into());
+            let link = Link { book: own, from: own, note: Vec::new(), takes: None };
+            *body = link.into_body(
+                id,
+                TransferId::default(),
+                body.inputs.clone(),
+                body.outputs.clone(),
+            );
+        }
+    };
+    for wild in
+        [head.prepare(9, reserve(20_270_131)).await, head.prepare(1_800_000_000, |_| {}).await]
+    {
+        let submitted = head.own().submit(&encode(&wild), Duration::from_secs(9)).await;
+        for outcome in [submitted, deliver(&head.own(), &wild).await] {
+            assert!(matches!(outcome, Err(Error::FarHeight { .. })), "{outcome:?}");
+        }
+    }
+    let far = head.prepare(9, reserve(2_000_001)).await;
+    assert!(matches!(deliver(&head.own(), &far).await, Ok(Answer::Saved { .. })));
+
+    // As an earlier release would have sent it.
+    let sent = head.prepare(1_800_000_000, |_| {}).await;
+    let (mut sender, _answers) = head.own().stream().await.unwrap();
+    sender.submit(&[(0, encode(&sent))]).await.unwrap();
+    while head.own().lookup(sent.id()).await.unwrap() == Answer::Unknown {
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(matches!(deliver(&head.own(), &sent).await, Ok(Answer::Saved { .. })));
+}
+
+async fn feed_of(client: &Client, address: Address) -> Vec<Payment> {
+    let (mut query, mut found) = (PaymentsQuery::default(), Vec::new());
+    loop {
+        let page = client.payments(&address, &query).await.unwrap();
+        found.extend(page.payments);
+        if page.caught_up {
+            return found;
+        }
+        query.from = Some(page.next);
+    }
+}
+
+/// Gives `page` for any feed, and replaces some bytes in rounds.
+async fn feed_liar(to: String, page: Value, forgery: Option<[Vec<u8>; 2]>) -> String {
+    serve(move |method: Method, uri: Uri, headers: HeaderMap| async move {
+        if uri.path().ends_with("/payments") {
+            return (StatusCode::OK, page.to_string().into());
+        }
+        let (status, bytes) = pass_on(&to, method, &uri.to_string(), headers).await;
+        let mut bytes = bytes.to_vec();
+        if let Some([real, forged]) = forgery.filter(|_| uri.path() == "/v1/excerpts") {
+            while let Some(at) = bytes.windows(real.len()).position(|it| it == real) {
+                bytes[at..at + real.len()].copy_from_slice(&forged);
+            }
+        }
+        (status, bytes)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_false_page_is_never_given() {
+    let head = Head::start().await;
+    let [address, payer] = [0, 1].map(|it| head.0.address(member(it)));
+    let (honest, forged) = (b"invoice 7".to_vec(), b"invoice 8".to_vec());
+    head.pay(100_000).await;
+    let output = Output { reference: honest.clone(), ..Output::new(30, address) };
+    deliver(&head.own(), &head.0.prepare(member(1), output).await.unwrap()).await.unwrap();
+    let feed = feed_of(&head.wary(&head.url()), address).await;
+    assert_eq!(feed, feed_of(&head.own(), address).await);
+
+    let stranger = Address { owner: SecretKey::generate().public(), ..payer };
+    let cases = include_str!("../../clients/cases/feed-lies.json");
+    for case in serde_json::from_str::<Vec<Value>>(cases).unwrap() {
+        let real = feed.iter().rfind(|it| json!(it)["kind"] == case["of"]).unwrap();
+        let mut query = PaymentsQuery { from: Some(real.snapshot.to_string()), ..<_>::default() };
+        let whose = if case["page"] == "of_another" { payer } else { address };
+        let page = head.own().payments(&whose, &query).await.unwrap();
+        let (mut next, mut items) = (page.next, Vec::new());
+        for item in page.payments.iter().filter(|it| it.snapshot == real.snapshot) {
+            let mut told = json!(item);
+            for (name, value) in
+                case["sets"].as_object().filter(|_| item == real).into_iter().flatten()
+            {
+                told[name] = match value.as_str() {
+                    Some("forged") => {
+                        json!(String::from_iter(forged.iter().map(|it| format!("{it:02x}"))))
+                    }
+                    Some("stranger") => json!([stranger]),
+                    _ => value.clone(),
+                };
+            }
+            items.push(told);
+        }
+        match case["page"].as_str() {
+            Some("repeats") => items.extend(items.clone()),
+            Some("drops") => items.retain(|it| *it != json!(real)),
+            Some("goes_back") => (next, items) = ("1".into(), Vec::new()),
+            Some("ignores_cursor") => query.from = Some(real.cursor.clone()),
+            _ => {}
+        }
+        let forgery = case["forges"].as_str().map(|it| match it {
+            "reference" => [honest.clone(), forged.clone()],
+            "payer" => [encode(&payer), encode(&stranger)],
+            _ => [encode(&real.time_ms), encode(&7u64)],
+        });
+        let page = json!({ "payments": items, "next": next, "caught_up": true });
+        let url = feed_liar(head.url(), page, forgery).await;
+        let outcome = head.wary(&url).payments(&address, &query).await;
+        assert!(matches!(outcome, Err(Error::Unproven(_))), "{}: {outcome:?}", case["name"]);
+    }
 }

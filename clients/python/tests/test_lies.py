@@ -20,6 +20,7 @@ from headwater import (
     Header,
     Manifest,
     Output,
+    Payment,
     Rejected,
     Saved,
     SecretKey,
@@ -31,6 +32,7 @@ from headwater import (
 from test_cases import cases
 
 BLOCK_MS = 100
+LATE = 999_999
 PAYEE = Address.of(SecretKey.generate().public)
 Lie = Callable[[str, Callable[[str], Any]], object]
 
@@ -60,15 +62,16 @@ class Head:
             time.sleep(0.2)
             self.pay()
 
+    def ask(self, path: str, body: bytes | None = None) -> urllib3.BaseHTTPResponse:
+        headers = {"Authorization": f"Bearer {self.token.strip()}"}
+        headers["Content-Type"] = "application/octet-stream"
+        url = self.member["url"] + path
+        return urllib3.request("POST" if body else "GET", url, body=body, headers=headers)
+
     @contextmanager
     def lying(self, lie: Lie) -> Iterator[str]:
         """`lie` gets a request's path and a way to read the truth. None passes the request on."""
-
-        def ask(path: str, body: bytes | None = None) -> urllib3.BaseHTTPResponse:
-            headers = {"Authorization": f"Bearer {self.token.strip()}"}
-            headers["Content-Type"] = "application/octet-stream"
-            url = self.member["url"] + path
-            return urllib3.request("POST" if body else "GET", url, body=body, headers=headers)
+        ask = self.ask
 
         class Relay(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
@@ -77,7 +80,8 @@ class Head:
                     true = ask(self.path, body)
                     self.wfile.write(b"HTTP/1.0 %d X\r\n\r\n%b" % (true.status, true.data))
                 else:
-                    self.wfile.write(f"HTTP/1.0 200 X\r\n\r\n{json.dumps(told)}".encode())
+                    data = told if isinstance(told, bytes) else json.dumps(told).encode()
+                    self.wfile.write(b"HTTP/1.0 200 X\r\n\r\n%b" % data)
 
             def do_POST(self) -> None:
                 self.do_GET()
@@ -86,6 +90,15 @@ class Head:
             threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
             yield f"http://127.0.0.1:{server.server_port}"
             server.shutdown()
+
+
+def feed_of(client: Client, address: str, cursor: str | None = None, **shown: Any) -> list[Payment]:
+    found: list[Payment] = []
+    for page in client.follow(address, cursor, **shown):
+        found += page.payments
+        if page.caught_up:
+            break
+    return found
 
 
 @pytest.fixture(scope="module")
@@ -117,6 +130,7 @@ def test_a_false_answer_is_never_final(
     transfer = paid if case["is_paid"] else head.prepare()
     ids = {"nobody": "11" * 32, "itself": transfer.id, "stranger": stranger.id}
     says = {name: ids.get(it, it) for name, it in case["says"].items()}
+    is_faked = case.get("history", "").startswith("fakes")
 
     def lie(path: str, truth: Callable[[str], Any]) -> object:
         if path.endswith("/receipt") and "receipt" in case:
@@ -125,6 +139,8 @@ def test_a_false_answer_is_never_final(
             return {"id": transfer.id, "final": True, "message": "", **says}
         if path == "/v1/status" and case.get("history") == "starts_late":
             return truth(path) | {"history_from": snapshot + 1}
+        if path == "/v1/status" and is_faked:
+            return truth(path) | {"snapshot_height": LATE}
         if path.startswith("/v1/history") and not path.endswith("limit=1"):
             rounds = truth(path)["rounds"]
             if case.get("history") == "hides_id":
@@ -134,6 +150,10 @@ def test_a_false_answer_is_never_final(
                 ]
             if case.get("history") == "hides_snapshot":
                 rounds = [it for it in rounds if paid.id not in it["transfers"]]
+            for it in rounds[-1:] if is_faked else ():
+                it["header"]["ledger_height"] = LATE
+                if case["history"] == "fakes_certificate":
+                    it["certificate"]["header"] = it["header"]
             return {"rounds": rounds}
         return None
 
@@ -153,6 +173,9 @@ def test_true_rejections_are_proven(head: Head) -> None:
         # Later payments must leave its input alone.
         head.outlast(late := body.model_copy(update={"inputs": ("07" * 32,)}).sign(head.key))
         assert client.deliver(late).code == client.submit(late).code == "expired"
+        # Its own head may have saved it. The relay drops the header that names that.
+        with head.lying(lambda *_: None) as url, head.client(url, manifest=head.manifest) as other:
+            assert other.submit(late.for_head("07" * 32)).code == "unproven"
         beaten = head.prepare()
         assert isinstance(client.deliver(Wallet(client, head.key).cancellation(beaten)), Saved)
         assert client.deliver(beaten).code == "input_spent"
@@ -178,13 +201,18 @@ def test_only_the_caller_says_whom_to_believe(head: Head, monkeypatch: pytest.Mo
     monkeypatch.setenv("HEADWATER_MANIFEST", head.member["manifest_file"])
     with head.client() as client:
         assert client.deliver(paid) == saved
+    # The file may know of an amendment, so it goes before the head's first manifest.
+    with (
+        head.lying(lambda path, _: {} if path == "/v1/manifest" else None) as url,
+        head.client(url) as client,
+    ):
+        Wallet(client, head.key, Address.of(owner, head=head.manifest.head_id))
+        assert client.submit(paid).outcome == "saved"
 
 
 def test_what_has_no_proof_is_read_only_at_ones_own_member(head: Head) -> None:
     with head.client(manifest=head.manifest) as client:
         for read in (
-            lambda: client.payments(PAYEE, None),
-            lambda: next(client.follow(PAYEE, None)),
             lambda: client.deposit("01" * 32),
             lambda: client.withdrawal(0),
         ):
@@ -225,16 +253,18 @@ def test_a_later_manifest_is_followed_if_the_known_keys_sign_it(
     for it in members:
         run(it, "approve", "next.json", "--fingerprint", fingerprint)
     while not (status := head.own.status()).edition or status.amendment:
-        time.sleep(0.1)
+        head.pay()
+        time.sleep(0.3)
     paid, snapshot = head.pay()
     with head.client(manifest=head.manifest) as client:
         assert client.deliver(paid) == Saved(paid.id, snapshot)
+        assert feed_of(client, PAYEE) == feed_of(head.own, PAYEE)
 
 
 def test_the_settled_header_proves_that_the_head_ended_without_it(
     head: Head, members: list[dict[str, str]]
 ) -> None:
-    left = head.prepare()
+    last, left = str(head.pay()[1]), head.prepare()
     for it in members:
         command = [
             os.environ["HEADWATER_BIN"],
@@ -253,3 +283,4 @@ def test_the_settled_header_proves_that_the_head_ended_without_it(
     settled = Header.model_validate(urllib3.request("GET", url).json()["certificate"]["header"])
     with head.client(manifest=head.manifest, settled=settled) as client:
         assert client.deliver(left).code == "head_settled"
+        assert feed_of(client, PAYEE, last) == feed_of(head.own, PAYEE, last) != []

@@ -16,13 +16,16 @@ def reserve(until: int, valid_from: int | None) -> object:
 
 
 def test_a_time_a_date_or_a_count_is_no_height() -> None:
-    for until, valid_from in [(UNIX_TIME, None), (20270131, 500), (30, 500)]:
+    for until, valid_from in [(UNIX_TIME, None), (20270131, None), (20270131, 500), (30, 500)]:
         with pytest.raises(Invalid, match="give a height"):
             reserve(until, valid_from)
     assert reserve(680, 500) and reserve(680, None) and reserve(2_000_500, 500)
     outputs = (Output(amount=1, address=OTHER),)
-    with pytest.raises(Invalid, match="`valid_until` is a time"):
-        Body(inputs=("01" * 32,), outputs=outputs, valid_from=0, valid_until=UNIX_TIME).sign(KEY)
+    for first, last in [(0, UNIX_TIME), (None, 20270131), (500, 20270131)]:
+        with pytest.raises(Invalid, match="`valid_until` is a time"):
+            Body(inputs=("01" * 32,), outputs=outputs, valid_from=first, valid_until=last).sign(KEY)
+    assert reserve(20270131, 20270000)
+    assert Link(book=OWN, payer=OWN).body(HEAD, "00" * 32, valid_until=2**60).sign(KEY)
 
 
 def test_a_wallet_asks_nothing_for_a_mistake() -> None:

@@ -27,7 +27,7 @@ export interface AddressKeys {
   head?: string;
 }
 
-const FIELDS = P.wrap<AddressKeys>({
+export const ADDRESS_FIELDS = P.wrap<AddressKeys>({
   encodeStream(writer, { owner, account, number, head }) {
     writer.byte((number ? SUB_ACCOUNT_KIND : 0) + (head === undefined ? 0 : NAMED_KIND));
     KEYS.encodeStream(writer, { owner, account });
@@ -61,7 +61,7 @@ export function subAccount(address: string, number: number): string {
 
 function textOf(keys: AddressKeys): string {
   refuseWeakKeys(keys);
-  return bech32m.encode(PREFIX, bech32m.toWords(FIELDS.encode(keys)), NO_LENGTH_LIMIT);
+  return bech32m.encode(PREFIX, bech32m.toWords(ADDRESS_FIELDS.encode(keys)), NO_LENGTH_LIMIT);
 }
 
 /** Throws `Invalid` for a mistyped address. */
@@ -75,7 +75,7 @@ export function parseAddress(text: string): AddressKeys {
   ensure(checked.prefix === PREFIX, "Foreign", FOREIGN);
   let keys: AddressKeys;
   try {
-    keys = FIELDS.decode(bytes);
+    keys = ADDRESS_FIELDS.decode(bytes);
   } catch {
     throw new Invalid("Foreign", FOREIGN);
   }
@@ -111,10 +111,10 @@ function refuseWeakKeys({ owner, account }: AddressKeys): void {
 /** In a transfer, an address never names a head. */
 export const ADDRESS = P.wrap<string>({
   encodeStream(writer, text) {
-    FIELDS.encodeStream(writer, { ...parseAddress(text), head: undefined });
+    ADDRESS_FIELDS.encodeStream(writer, { ...parseAddress(text), head: undefined });
   },
   decodeStream(reader) {
-    const keys = FIELDS.decodeStream(reader);
+    const keys = ADDRESS_FIELDS.decodeStream(reader);
     if (keys.head !== undefined) throw reader.err("no such kind");
     return textOf(keys);
   },

@@ -38,6 +38,13 @@ export async function call<S extends z.ZodType>(
   }
 }
 
+export function callForBytes(nodes: Nodes, target: string, sending: Sending): Promise<Buffer> {
+  return nodes.request(target, sending, (got) => {
+    if (!got.ok) read(ErrorBody, got);
+    return got.bytes;
+  });
+}
+
 /** An answer that another node may better, so it is passed over as that error would be. */
 class LacksHistory extends ApiError {
   constructor(
@@ -58,9 +65,10 @@ export function forAllTries(answer: Answer, misses: HeadwaterError[]): Answer {
 
 function read<S extends z.ZodType>(
   shape: S,
-  { ok, status, text }: Reply,
+  { ok, status, bytes }: Reply,
   isForIt?: (reply: z.output<S>) => boolean,
 ): z.output<S> {
+  const text = bytes.toString();
   try {
     if (!ok) throw new ApiError(status, fromJson(ErrorBody, text).error);
     const reply = fromJson(shape, text, parseQuickly);

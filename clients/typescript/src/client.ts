@@ -6,9 +6,10 @@ import { AccountReceipt } from "./accounts.js";
 import { tidyAddress } from "./address.js";
 import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs, unlessCircular } from "./calls.js";
 import { HeadwaterError, Unproven, Unreachable } from "./errors.js";
+import { Feed, type FeedOptions } from "./feed.js";
 import { Nodes, type Sending } from "./nodes.js";
 import { Evidence } from "./outcomes.js";
-import { Manifest } from "./proofs.js";
+import { headId, Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
 import { Status } from "./status.js";
@@ -34,13 +35,6 @@ export type Delivery =
 export interface ClientOptions {
   /** For one request, on top of any wait that it asks for. The default is 30,000. */
   timeoutMs?: number;
-}
-
-/** What a feed shows. By default that is the coin at one address, with no offers. */
-export interface FeedOptions {
-  asset?: number | "all";
-  subAccounts?: boolean;
-  offers?: boolean;
 }
 
 /** What a wallet needs of its client, and users do not. */
@@ -322,21 +316,23 @@ export class Client {
 
   /**
    * One page of the feed. `cursor` may also be "now", or null for the head's start.
-   * Only your own member is believed.
+   * Another firm's member must prove each item.
    */
   async payments(
     address: string,
     cursor: string | null,
     options: { limit?: number; waitMs?: number; signal?: AbortSignal } & FeedOptions = {},
   ): Promise<replies.Payments> {
-    this.#trust.ensureOwnMember("a member's feed");
+    const trust = this.#trust.forFeedOf(address);
+    const head = this.#trust.isOwnMember ? undefined : headId(await trust.manifest());
     const { limit = PAGE_ITEMS, waitMs, signal, asset, subAccounts, offers } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
     const assets = asset === "all" ? { all_assets: true } : { asset };
     const query = { from: cursor, limit, ...assets, sub_accounts: subAccounts, offers };
-    const page = await call(this.#nodes, replies.Payments, path, { waitMs, signal, query });
+    const page = await call(this.#nodes, replies.Payments, path, { waitMs, signal, query, head });
     leaveIfStuck(this.#nodes, cursor, page);
-    return page;
+    if (head === undefined) return page;
+    return new Feed(address, options).proven(this.#nodes, trust, cursor, page);
   }
 
   /**

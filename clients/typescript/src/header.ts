@@ -92,8 +92,7 @@ const LAST_FIELDS = {
   checkpoint: P.struct({ number: P.U64LE, digest: HASH }),
   last: P.bool,
 };
-const HEADER_V1 = P.struct({
-  version: P.U8,
+const EVERY_VERSION = {
   head: HASH,
   number: P.U64LE,
   previous: HASH,
@@ -104,11 +103,13 @@ const HEADER_V1 = P.struct({
   time_ms: P.U64LE,
   member_totals: list(P.U64LE),
   ...LAST_FIELDS,
-});
+};
+const HEADER_V1 = P.struct({ version: P.U8, ...EVERY_VERSION });
+const TIME_FALL = option(P.struct({ number: P.U64LE, peak_ms: P.U64LE }));
 const HIDDEN = P.struct({
   inputs: HASH,
   record: HASH,
-  time_fall: option(P.struct({ number: P.U64LE, peak_ms: P.U64LE })),
+  time_fall: TIME_FALL,
   ledger_height: P.U64LE,
   ...LAST_FIELDS,
 });
@@ -138,6 +139,38 @@ const TOTAL_SALT = P.tuple([HASH, P.U32LE]);
 const ASSET_SALT = P.tuple([HASH, P.U32LE, P.U32LE]);
 const ASSET_ROOTS = list(P.struct({ asset: P.U32LE, root: HASH }));
 const TOTAL = P.tuple([HASH, P.U64LE]);
+
+export function readHeader(reader: P.Reader): Header {
+  const read = <T>(coder: P.CoderType<T>) => coder.decodeStream(reader);
+  const [version, rest] = [reader.byte(), () => read(P.struct(EVERY_VERSION))];
+  if (version === 1) return { version, ...rest() };
+  const later = {
+    manifest: read(HASH),
+    record: read(HASH),
+    time_fall: read(TIME_FALL) ?? undefined,
+  };
+  if (version === 2) return { version, ...later, ...rest() };
+  if (version !== 3) throw reader.err("no such version");
+  const added = { accounts: read(HASH), assets: read(list(ASSET_TOTALS)), edition: read(P.U32LE) };
+  const changing = read(P.bool) ? readStep(reader) : undefined;
+  return { version, ...later, ...added, changing, landmarks: read(list(HASH)), ...rest() };
+}
+
+function readStep(reader: P.Reader): z.output<typeof Changing> {
+  const [hash, round] = [() => HASH.decodeStream(reader), () => P.U64LE.decodeStream(reader)];
+  switch (reader.byte()) {
+    case 0:
+      return { step: "agreed", manifest: hash(), round: round() };
+    case 1:
+      return { step: "announcing", next: hash() };
+    case 2:
+      return { step: "turning", next: hash(), round: round() };
+    case 3:
+      return { step: "retiring" };
+    default:
+      throw reader.err("no such step");
+  }
+}
 
 export function headerHash(header: ShownHeader): string {
   if ("version" in header && header.version === 1) return hashOf("header", HEADER_V1, header);

@@ -15,7 +15,8 @@ export {
   subAccount,
   type AddressKeys,
 } from "./address.js";
-export { Client, type ClientOptions, type Delivery, type FeedOptions } from "./client.js";
+export { Client, type ClientOptions, type Delivery } from "./client.js";
+export type { FeedOptions } from "./feed.js";
 export type { StatementPage, SubAccount, SubAccountToken } from "./customers.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unproven, Unreachable } from "./errors.js";
 export { parseHeader, type Header } from "./header.js";

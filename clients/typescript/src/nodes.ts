@@ -13,7 +13,7 @@ const SLOW_BYTES_PER_MS = 125;
 export const GRACE_MS = 1000;
 /** Once one node lacks some history, a slow one gets this long. It may be asking its object store. */
 const HISTORY_PATIENCE_MS = 6000;
-/** The longest honest reply, a page of a feed, is under a third of this. */
+/** But for a round, the longest honest reply is a page of a feed, which is under a third of this. */
 const MOST_REPLY_BYTES = 16 << 20;
 
 /** Of several nodes' errors, the highest is thrown. No node would mend a request's own. */
@@ -32,12 +32,13 @@ export interface Sending {
   deadline?: number;
   /** Each try that fails adds to this. */
   misses?: HeadwaterError[];
+  mostBytes?: number;
 }
 
 export interface Reply {
   ok: boolean;
   status: number;
-  text: string;
+  bytes: Buffer;
 }
 
 /** A node that fails a request or is slow is left for the next. */
@@ -148,7 +149,7 @@ export class Nodes {
   async #send(
     url: string,
     target: string,
-    { body, head, asOf, signal, method }: Sending,
+    { body, head, asOf, signal, method, mostBytes = MOST_REPLY_BYTES }: Sending,
     timeoutMs: number,
   ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
@@ -189,7 +190,11 @@ export class Nodes {
           .end(body);
       });
       const status = response.statusCode ?? 0;
-      return { ok: status >= 200 && status < 300, status, text: await textOf(response) };
+      return {
+        ok: status >= 200 && status < 300,
+        status,
+        bytes: await bytesOf(response, mostBytes),
+      };
     } catch (error) {
       // In mid-reply, an abort shows as a broken connection.
       const cause: unknown = request.signal.aborted ? request.signal.reason : error;
@@ -203,14 +208,14 @@ export class Nodes {
   }
 }
 
-async function textOf(response: AsyncIterable<Buffer>): Promise<string> {
+async function bytesOf(response: AsyncIterable<Buffer>, most: number): Promise<Buffer> {
   const pieces = [];
   let bytes = 0;
   for await (const piece of response) {
-    if ((bytes += piece.length) > MOST_REPLY_BYTES) throw new Error("the reply is too long");
+    if ((bytes += piece.length) > most) throw new Error("the reply is too long");
     pieces.push(piece);
   }
-  return Buffer.concat(pieces).toString();
+  return Buffer.concat(pieces);
 }
 
 function rank(error: HeadwaterError): number {

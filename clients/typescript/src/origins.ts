@@ -5,7 +5,7 @@ import * as P from "micro-packed";
 import { ADDRESS, parseAddress } from "./address.js";
 import { Invalid } from "./errors.js";
 import type { Unspent } from "./replies.js";
-import { BODY, BODY_START, type Output } from "./transfer.js";
+import { BODY, BODY_START, ENTRY, type Output } from "./transfer.js";
 import * as wire from "./wire.js";
 
 const [OUTPUT_TAG, DEPOSIT_TAG] = [0, 1];
@@ -13,7 +13,7 @@ const DEPOSIT_BODY = P.struct({
   ...BODY_START,
   operation: P.magicBytes(Uint8Array.of(1, 1)),
   head: wire.HASH,
-  entries: wire.list(P.struct({ amount: P.U64LE, asset: wire.ASSET, address: ADDRESS })),
+  entries: wire.list(ENTRY),
   refund: ADDRESS,
   deadline: P.U64LE,
 });

@@ -114,7 +114,7 @@ const Movement = Sum.extend({
 const offered = { entry: Hex32, maker: z.string(), offer: Offer };
 const paid = { reference: Reference, from: z.array(z.string()) };
 
-const Payment = z.discriminatedUnion("kind", [
+export const Payment = z.discriminatedUnion("kind", [
   Movement.extend({ kind: z.literal("deposit"), number: Count, entry: Hex32 }),
   Movement.extend({ kind: z.literal("received"), entry: Hex32, ...paid }),
   Movement.extend({ kind: z.literal("change"), entry: Hex32, reference: Reference }),

@@ -11,15 +11,15 @@ import * as wire from "./wire.js";
 
 export const MAX_INPUTS = 128;
 export const MAX_WITHDRAWALS = 64;
-const MAX_LISTED = 100;
+export const MAX_LISTED = 100;
 const MAX_OUTPUTS = 300;
 const MAX_REFERENCE_BYTES = 36;
 const MAX_TRANSFER_BYTES = 16_384;
 const MAX_NOTE_BYTES = 2048;
 /** Over a year of blocks. A height that is further off is a time or a date. */
 export const MAX_BLOCKS_AHEAD = 2_000_000;
-/** With no height to go by, only this tells a Unix time from one. */
-const LEAST_UNIX_TIME = 10n ** 9n;
+/** With no height to go by, only these tell a Unix time, or a date such as 20270131, from one. */
+const [LEAST_UNIX_TIME, LEAST_DATE, THIS_CENTURY] = [10n ** 9n, 10n ** 7n, /^20\d{6}$/];
 const DOMAIN = "headwater/transfer";
 
 export const Offer = z.object({
@@ -100,7 +100,7 @@ const OFFER_FIELDS = P.struct({
   price: wire.option(P.struct({ asset: P.U32LE, amount: P.U64LE })),
   until: wire.option(P.U64LE),
 });
-const OFFER = P.wrap<Offer>({
+export const OFFER = P.wrap<Offer>({
   encodeStream(writer, { price, ...offer }) {
     OFFER_FIELDS.encodeStream(writer, {
       ...offer,
@@ -147,6 +147,7 @@ const OPERATION = P.wrap<Operation | undefined>({
     return { rekey: { account, key, book } };
   },
 });
+export const ENTRY = P.struct({ amount: P.U64LE, asset: wire.ASSET, address: ADDRESS });
 const [WITHDRAWAL_FLAG, OFFER_FLAG] = [1, 2];
 const OUTPUT_START = P.struct({
   amount: P.U64LE,
@@ -279,14 +280,23 @@ export class Transfer {
 }
 
 function checkHeights(body: Body): void {
-  const advice = "give a height of the main ledger, such as the status's `final_height` + 180";
-  // Whoever ends an offer must fit in with its maker's height, however wild that is.
-  for (const name of body.operation?.link?.takes ? [] : (["valid_from", "valid_until"] as const)) {
-    const height = body[name] ?? 0n;
-    ensure(height < LEAST_UNIX_TIME, "Height", `\`${name}\` is a time, ${height}: ${advice}`);
-  }
+  const advice =
+    "give a height of the main ledger, such as the status's `final_height` + 180, " +
+    "and its `snapshot_height` as `valid_from`";
   const first = body.valid_from ?? 0n;
-  const last = first > 0n ? first + BigInt(MAX_BLOCKS_AHEAD) : LEAST_UNIX_TIME - 1n;
+  // Whoever ends an offer must fit in with its maker's height, however wild that is. And where no
+  // money moves, a far height does no harm, and serves as a nonce.
+  const areFree = body.outputs.length > 0 && !body.operation?.link?.takes;
+  for (const name of areFree ? (["valid_from", "valid_until"] as const) : []) {
+    const height = body[name] ?? 0n;
+    const isDate = height > first + BigInt(MAX_BLOCKS_AHEAD) && THIS_CENTURY.test(String(height));
+    ensure(
+      height < LEAST_UNIX_TIME && !isDate,
+      "Height",
+      `\`${name}\` is a time, ${height}: ${advice}`,
+    );
+  }
+  const last = first > 0n ? first + BigInt(MAX_BLOCKS_AHEAD) : LEAST_DATE - 1n;
   for (const until of body.outputs.flatMap(({ offer }) => offer?.until ?? [])) {
     const complaint = `an offer's \`until\` is from ${first} to ${last}, and not ${until}: ${advice}`;
     ensure(first <= until && until <= last, "Height", complaint);

@@ -2,13 +2,14 @@
 
 import { readFileSync } from "node:fs";
 
+import { parseAddress } from "./address.js";
 import { call } from "./calls.js";
 import { Invalid, Unproven } from "./errors.js";
 import type { Header } from "./header.js";
 import type { Nodes } from "./nodes.js";
 import { headId, Manifest, manifestHash, parseManifest, speaksFor } from "./proofs.js";
 
-const OR_OWN = "ownMember: true if the member is your firm's own";
+export const OR_OWN = "ownMember: true if the member is your firm's own";
 
 export interface TrustOptions {
   /** Your own copy, against which proofs are checked. By default, the file in HEADWATER_MANIFEST. */
@@ -27,6 +28,7 @@ export class Trust {
   isOwnMember: boolean;
   /** The start of the head's id, from the caller's own address. */
   namedHead: string | undefined;
+  readonly #ofFeeds = new Map<string, Trust>();
 
   constructor(nodes: Nodes, { manifest, settled, ownMember = false }: TrustOptions) {
     if (!["object", "undefined"].includes(typeof manifest) || typeof ownMember !== "boolean") {
@@ -48,14 +50,31 @@ export class Trust {
   /** Throws `Unproven` if the caller has not said which head it means. */
   async manifest(deadline?: number): Promise<Manifest> {
     const named = this.namedHead;
-    this.#manifest ??= named ? await this.#firstOf(named, deadline) : asForCommands();
+    this.#manifest ??= named ? await this.#ofNamedHead(named, deadline) : asForCommands();
     return this.#manifest;
   }
 
-  async #firstOf(named: string, deadline?: number): Promise<Manifest> {
+  /** The address may be another's, so a head that it names counts only for its feed. */
+  forFeedOf(address: string): Trust {
+    const named = parseAddress(address).head;
+    if (this.#manifest || this.namedHead || !named) return this;
+    const trust = this.#ofFeeds.get(named) ?? new Trust(this.#nodes, { settled: this.settled });
+    trust.namedHead = named;
+    this.#ofFeeds.set(named, trust);
+    return trust;
+  }
+
+  async #ofNamedHead(named: string, deadline?: number): Promise<Manifest> {
+    // The file may know of an amendment, and the member's word for one is no good.
+    try {
+      const filed = asForCommands();
+      if (headId(filed).startsWith(named)) return filed;
+    } catch (error) {
+      if (!(error instanceof Unproven)) throw error;
+    }
     const shown = await call(this.#nodes, Manifest, ["manifest"], { deadline });
     if (shown.amends === undefined && manifestHash(shown).startsWith(named)) return shown;
-    throw new Unproven("the member is not in the head that the wallet's address names");
+    throw new Unproven("the member is not in the head that the address names");
   }
 
   /** Verifies under the known manifest, or under a later one that has all its head keys. */

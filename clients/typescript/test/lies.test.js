@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as hw from "headwater-client";
 
 import { startDevnet } from "./devnet.js";
-import { cases, ROOT, serve } from "./shared.js";
+import { cases, feedOf, ROOT, serve } from "./shared.js";
 
 delete process.env.HEADWATER_MANIFEST;
 const { members, ledger_url, stop } = await startDevnet("--block-ms", "100");
@@ -52,6 +52,7 @@ const lying = (t, lie) =>
     return told ? [200, told] : ask(path, body);
   });
 
+const LATE = 999_999;
 const [[paid, snapshot], [stranger]] = [await pay(30), await pay()];
 await outlast(paid);
 
@@ -70,10 +71,17 @@ for (const { name, is_paid, says, history, receipt } of cases("lies.json")) {
       if (path === "/v1/status" && history === "starts_late") {
         return { ...(await truth(path)), history_from: snapshot + 1 };
       }
+      const isFaked = history?.startsWith("fakes");
+      if (path === "/v1/status" && isFaked)
+        return { ...(await truth(path)), snapshot_height: LATE };
       if (!path.startsWith("/v1/history") || path.endsWith("limit=1")) return undefined;
       const { rounds } = await truth(path);
       for (const it of history === "hides_id" ? rounds : []) {
         it.transfers = it.transfers.filter((one) => one !== id);
+      }
+      for (const it of isFaked ? rounds.slice(-1) : []) {
+        it.header.ledger_height = LATE;
+        if (history === "fakes_certificate") it.certificate.header = it.header;
       }
       const isHidden = (it) => history === "hides_snapshot" && it.transfers.includes(id);
       return { rounds: rounds.filter((it) => !isHidden(it)) };
@@ -88,12 +96,15 @@ for (const { name, is_paid, says, history, receipt } of cases("lies.json")) {
   });
 }
 
-test("true rejections are proven", async () => {
+test("true rejections are proven", async (t) => {
   // Later payments must leave its input alone.
   const late = hw.Transfer.sign({ ...(await prepare(20)).body, inputs: ["07".repeat(32)] }, key);
   await outlast(late);
   assert.equal((await wary().deliver(late)).code, "expired");
   assert.equal((await wary().submit(late)).code, "expired");
+  // Its own head may have saved it. The relay drops the header that names that.
+  const relay = await lying(t, () => undefined);
+  assert.equal((await wary(relay).submit(late.forHead("07".repeat(32)))).code, "unproven");
   const beaten = await prepare();
   const cancellation = await new hw.Wallet(own, key).cancellation(beaten);
   assert.equal((await wary().deliver(cancellation)).outcome, "saved");
@@ -121,8 +132,6 @@ test("only the caller says whom to believe", async (t) => {
 });
 
 test("what has no proof is read only at one's own member", async () => {
-  await assert.rejects(wary().payments(payee, null), hw.Unproven);
-  await assert.rejects(wary().follow(payee, null).next(), hw.Unproven);
   await assert.rejects(wary().deposit("01".repeat(32)), hw.Unproven);
   await assert.rejects(wary().withdrawal(0), hw.Unproven);
 });
@@ -153,8 +162,9 @@ test("a later manifest is followed if the known keys sign it", async (t) => {
   run(members[0], "propose", "next.json", "--term", "min-deposit=7");
   const { fingerprint } = JSON.parse(run(members[0], "show", "next.json"));
   for (const it of members) run(it, "approve", "next.json", "--fingerprint", fingerprint);
-  for (let it; !(it = await own.status()).edition || it.amendment;) await sleep(100);
+  for (let it; !(it = await own.status()).edition || it.amendment;) await sleep(300, await pay());
   assert.equal((await wary().deliver((await pay())[0])).outcome, "saved");
+  assert.deepEqual(await feedOf(wary(), payee), await feedOf(own, payee));
 });
 
 test("a member cannot show a manifest that lacks a known key", async (t) => {
@@ -171,10 +181,20 @@ test("a member cannot show a manifest that lacks a known key", async (t) => {
   assert.equal((await wary(liar, { manifest: newest }).lookup(receipt.id)).outcome, "saved");
   const doubted = await wary(liar, { manifest: newest.earlier[0] }).lookup(receipt.id);
   assert.match(doubted.message, /amend fetch/);
+
+  // That file also serves a wallet whose address names the head.
+  const folder = mkdtempSync(join(tmpdir(), "fetched-"));
+  process.env.HEADWATER_MANIFEST = join(folder, "manifest.json");
+  t.after(() => delete process.env.HEADWATER_MANIFEST);
+  t.after(() => rmSync(folder, { recursive: true }));
+  writeFileSync(process.env.HEADWATER_MANIFEST, JSON.stringify(vectors.manifest));
+  const client = new hw.Client(liar, token);
+  new hw.Wallet(client, key, { address: hw.addressOf(key.public, null, hw.headId(newest)) });
+  assert.equal((await client.lookup(receipt.id)).outcome, "saved");
 });
 
 test("the settled header proves that the head ended without it", async () => {
-  const left = await prepare();
+  const [last, left] = [String((await pay())[1]), await prepare()];
   for (const it of members) {
     const at = ["--url", it.url, "--token-file", it.token_file];
     execFileSync(process.env.HEADWATER_BIN, ["close", "--cooperative", "--yes", ...at]);
@@ -184,4 +204,5 @@ test("the settled header proves that the head ended without it", async () => {
   const shown = await (await fetch(`${ledger_url}/v1/heads/${hw.headId(manifest)}`)).json();
   const settled = hw.parseHeader(JSON.stringify(shown.certificate.header));
   assert.equal((await wary(url, { settled }).deliver(left)).code, "head_settled");
+  assert.equal((await feedOf(wary(url, { settled }), payee, last)).length, 1);
 });

@@ -18,12 +18,25 @@ function reserve(until, heights) {
 }
 
 test("a time, a date or a count is no height", () => {
-  assert.throws(() => reserve(UNIX_TIME), /give a height/);
+  for (const until of [UNIX_TIME, 20270131n]) assert.throws(() => reserve(until), /give a height/);
   for (const until of [20270131n, 30n]) {
     assert.throws(() => reserve(until, { valid_from: 500n }), /give a height/);
   }
   assert.ok(reserve(680n) && reserve(2_000_500n, { valid_from: 500n }));
-  assert.throws(() => reserve(680n, { valid_until: UNIX_TIME }), /`valid_until` is a time/);
+  for (const valid_until of [UNIX_TIME, 20270131n]) {
+    assert.throws(() => reserve(680n, { valid_until }), /`valid_until` is a time/);
+  }
+  assert.ok(reserve(20270131n, { valid_from: 20270000n, valid_until: 20270131n }));
+});
+
+test("any height will do to end an offer, or to move no money", () => {
+  const offer = { taker: other, price: null, until: UNIX_TIME };
+  const back = { amount: 1n, address: own, reference: Buffer.of(), to_main_ledger: false };
+  const takes = { entry: "01".repeat(32), maker: own, amount: 1n, offer };
+  const body = hw.linkBody({ book: own, from: own, takes }, head, hw.NO_LINK, [takes.entry], [back]);
+  assert.ok(hw.Transfer.sign({ ...body, valid_from: UNIX_TIME + 1n }, key));
+  const empty = hw.linkBody({ book: own, from: own }, head, hw.NO_LINK);
+  assert.ok(hw.Transfer.sign({ ...empty, valid_until: 2n ** 60n }, key));
 });
 
 test("a wallet asks nothing for a mistake", async (t) => {

@@ -12,11 +12,20 @@ export const ROOT = join(
 
 export const cases = (name) => JSON.parse(readFileSync(join(ROOT, "clients/cases", name), "utf8"));
 
-/** `answer` gets a request's path and body, and gives a status and JSON, or nothing to hang up. */
+export async function feedOf(client, address, cursor = null, shown = {}) {
+  const found = [];
+  for await (const page of client.follow(address, cursor, shown)) {
+    found.push(...page.payments);
+    if (page.caught_up) return found;
+  }
+}
+
+/** `answer` gets a request's path and body, and gives a status and JSON or bytes, or nothing to hang up. */
 export async function serve(t, answer) {
   const server = createServer(async (request, response) => {
     const reply = await answer(request.url, await buffer(request));
-    if (reply) response.writeHead(reply[0]).end(JSON.stringify(reply[1]));
+    const [status, told] = reply ?? [];
+    if (reply) response.writeHead(status).end(Buffer.isBuffer(told) ? told : JSON.stringify(told));
     else response.destroy();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

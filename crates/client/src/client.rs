@@ -11,6 +11,7 @@ use headwater_format::{
 };
 use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
+use headwater_store::Party;
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -170,6 +171,7 @@ impl Client {
         transfer: &[u8],
         wait: Duration,
     ) -> Result<Fetched<(Answer, Duration)>, Error> {
+        self.refuse_far_heights(transfer).await?;
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
         let request = waiting(self.post("/v1/transfers"), wait_ms)
             .query(&WaitQuery { wait_ms })
@@ -392,12 +394,15 @@ impl Client {
     }
 
     /// The payments in and out of this address, and of its sub-accounts if the query asks.
+    /// Another firm's member must prove each.
     pub async fn payments(
         &self,
         address: &Address,
         query: &PaymentsQuery,
     ) -> Result<Payments, Error> {
-        self.feed(&format!("/v1/addresses/{address}/payments"), query).await
+        let is_whole = query.sub_accounts && !address.is_sub_account();
+        let party = if is_whole { Party::Account(*address) } else { Party::Address(*address) };
+        self.feed(&format!("/v1/addresses/{address}/payments"), party, query).await
     }
 
     /// The payments in and out of all of an owner's addresses.
@@ -406,7 +411,7 @@ impl Client {
         owner: &PublicKey,
         query: &PaymentsQuery,
     ) -> Result<Payments, Error> {
-        self.feed(&format!("/v1/owners/{owner}/payments"), query).await
+        self.feed(&format!("/v1/owners/{owner}/payments"), Party::Owner(*owner), query).await
     }
 
     /// A page of a book's links. Not yet verified: each must follow the one before.
@@ -533,11 +538,16 @@ impl Client {
         self.nodes.fetch(request, sizes::PLAIN, from_json, lacks_history).await
     }
 
-    async fn feed(&self, path: &str, query: &PaymentsQuery) -> Result<Payments, Error> {
-        self.trust.require_believed("a member's feed")?;
+    async fn feed(
+        &self,
+        path: &str,
+        party: Party,
+        query: &PaymentsQuery,
+    ) -> Result<Payments, Error> {
         let request = waiting(self.get_in_asset(path), query.wait_ms).query(query);
         let has_moved = |page: &Payments| page.caught_up || Some(&page.next) != query.from.as_ref();
-        self.page(request, sizes::PAYMENTS, from_json, has_moved).await
+        let page = self.page(request, sizes::PAYMENTS, from_json, has_moved).await?;
+        self.proven_page(party, query, page).await
     }
 
     /// A node that is cut off gives empty pages without end, so the next is asked after one.

@@ -18,6 +18,11 @@ pub enum Error {
     /// What the member says may be true all the same.
     #[error("{0}")]
     Unproven(String),
+    #[error(
+        "this call did not send the transfer, as {height} is no height that the main ledger will \
+         soon reach: give its final height, {present}, plus the number of blocks to wait"
+    )]
+    FarHeight { height: u64, present: u64 },
     /// For a call that opens sub-accounts.
     #[error("the first {done} are open, and then: {cause}")]
     CutShort { done: usize, cause: Box<Error> },

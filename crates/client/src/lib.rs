@@ -2,6 +2,8 @@
 
 mod client;
 mod error;
+mod feed;
+mod heights;
 mod holders;
 mod journal;
 mod nodes;
@@ -16,6 +18,7 @@ pub mod wallet;
 pub use client::Client;
 pub use error::Error;
 pub use headwater_api as api;
+pub use heights::MOST_BLOCKS_AHEAD;
 pub use journal::{Journal, Signed};
 pub use shown_manifest::ShownManifest;
 pub use stream::{StreamReceiver, StreamSender};

@@ -8,7 +8,7 @@ use headwater_format::{BadReceipt, Header, Manifest};
 
 use crate::{Client, Error};
 
-const OR_OWN: &str = "`on_its_word` if the member is your firm's own";
+pub const OR_OWN: &str = "`on_its_word` if the member is your firm's own";
 
 /// A member could show a head of its own making, so it never chooses the manifest.
 #[derive(Clone, Default)]

@@ -10,6 +10,7 @@ mod chosen;
 mod database;
 mod disk;
 mod excerpts;
+mod feed_items;
 mod files;
 mod frame;
 mod history;
@@ -46,10 +47,12 @@ pub use checkpoint::{MAX_PIECE_BYTES, checkpoint_digest, piece_hash};
 pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
+pub use feed_items::{hide_sub_accounts, payment};
 pub use history::{
     Backlog, Balances, Caller, Download, ERRANDS_AT_ONCE, Errand, FalseRound, Filled, HistoryError,
     MOST_UNCERTIFIED, MOST_WANTED_RECEIPTS, OFFER_BYTES, Objects, Offer, PartName, Share, Thinning,
     Trust, VolumeConfig, VolumeName, check_excerpts, check_rounds, decode_part, encode_part,
+    is_as_recorded,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};

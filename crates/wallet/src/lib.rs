@@ -62,7 +62,7 @@ pub use headwater_book as engine;
 pub use init::{Adoption, Outlook, Past, Pockets};
 pub use journal::{Journal, Store};
 pub use keys::has_run;
-pub use mistakes::{MOST_BLOCKS_AHEAD, Mistake};
+pub use mistakes::Mistake;
 pub use move_marks::{MarkReader, MoveMark};
 pub use moving::Debt;
 pub use nodes::Node;

@@ -4,10 +4,8 @@
 //! other was taken under other rules, and keeps its report.
 //! See `journal/bugs/orders-that-nobody-meant.md`.
 
+use headwater_client::MOST_BLOCKS_AHEAD;
 use headwater_format::{Address, HeadAddress};
-
-/// About 15 months of 20 s blocks. A Unix time, or a date written as 20270301, is far more.
-pub const MOST_BLOCKS_AHEAD: u64 = 2_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Mistake {

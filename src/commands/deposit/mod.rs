@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use headwater_client::MOST_BLOCKS_AHEAD;
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
@@ -12,7 +13,7 @@ use headwater_format::{
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
-use headwater_wallet::{MOST_BLOCKS_AHEAD, Verifier};
+use headwater_wallet::Verifier;
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 

@@ -1,5 +1,6 @@
 //! Stands in front of a real member, and changes what it says.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -275,8 +276,8 @@ impl Liar {
             return (status, body);
         };
         let first_asked = || {
-            let Query(query) = Query::<PaymentsQuery>::try_from_uri(&uri).unwrap();
-            query.from.map_or(1, |from| from.split('.').next().unwrap().parse().unwrap())
+            let Query(query) = Query::<HashMap<String, String>>::try_from_uri(&uri).unwrap();
+            query.get("from").map_or(1, |from| from.split('.').next().unwrap().parse().unwrap())
         };
         match (liar.lie(), route) {
             _ if !status.is_success() => {}

@@ -84,6 +84,16 @@ def call(
         return cast(_Reply, lack.answer)
 
 
+def call_for_bytes(nodes: Nodes, target: str, head: str, most_bytes: int) -> bytes:
+    def read(status: int, data: bytes) -> bytes:
+        if status >= 300:
+            _read(ErrorBody, None, status, data)
+        return data
+
+    request = Request("GET", target, {"Headwater-Head": head}, None, 0, math.inf, most_bytes)
+    return nodes.request(request, read, [])
+
+
 class _LacksHistory(ApiError):
     """An answer that another node may better, so it is passed over as that error would be."""
 

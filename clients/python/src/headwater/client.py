@@ -20,6 +20,7 @@ from .calls import (
     unless_circular,
 )
 from .errors import HeadwaterError, Unproven, Unreachable
+from .feed import Feed
 from .header import Header
 from .outcomes import Evidence
 from .proofs import Manifest
@@ -341,9 +342,10 @@ class Client(Connected):
         """One page of the feed. `cursor` may also be "now", or None for the head's start.
 
         With `sub_accounts`, the feed covers the account's sub-accounts too. It has one `asset`, or
-        all for None, and lists `offers` only if asked. Only your own member is believed.
+        all for None, and lists `offers` only if asked. Another firm's member must prove each.
         """
-        self._trust.require_own_member("a member's feed")
+        trust = self._trust.for_feed_of(Address(address))
+        head = None if self._trust.is_own_member else trust.manifest().head_id
         path = f"/v1/addresses/{Address(address)}/payments"
         query: Query = {
             "from": cursor,
@@ -353,9 +355,12 @@ class Client(Connected):
             "sub_accounts": sub_accounts,
             "offers": offers,
         }
-        page = call(self._nodes, Payments, path, query, wait_ms=wait_ms)
+        page = call(self._nodes, Payments, path, query, wait_ms=wait_ms, head=head)
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
-        return page
+        if head is None:
+            return page
+        feed = Feed(Address(address), sub_accounts, asset, offers)
+        return feed.proven(self._nodes, trust, cursor, page)
 
     def follow(
         self,

@@ -25,7 +25,7 @@ _SLOW_BYTES_PER_S = 125_000
 GRACE_S = 1
 # Once one node lacks some history, a slow one gets this long. It may be asking its object store.
 _HISTORY_PATIENCE_S = 6
-# The longest honest reply, a page of a feed, is under a third of this.
+# But for a round, the longest honest reply is a page of a feed, which is under a third of this.
 _MOST_REPLY_BYTES = 16 << 20
 _PIECE_BYTES = 64 << 10
 
@@ -40,6 +40,7 @@ class Request:
     body: bytes | None
     wait_s: float
     deadline: float
+    most_bytes: int = _MOST_REPLY_BYTES
 
 
 class _Rank(IntEnum):
@@ -185,7 +186,7 @@ class Nodes:
             ):
                 while piece := response.read1(_PIECE_BYTES):
                     data += piece
-                    if len(data) > _MOST_REPLY_BYTES:
+                    if len(data) > request.most_bytes:
                         raise Unreachable(f"the reply from {url} is too long: check the URL")
                 return response.status, bytes(data)
         # The HTTP library lets a ValueError out for some damaged replies.

@@ -102,6 +102,14 @@ class SavedHeader(SparseModel):
         )
 
 
+class SnapshotReceipt(SavedHeader):
+    def verify(self, manifest: Manifest, settled: Header | None) -> Header | PublicHeader:
+        """Returns the header that it shows saved, or raises `Invalid`."""
+        own = self._verify_chain(manifest)
+        self._verify_saved(own, manifest, settled)
+        return own
+
+
 class Receipt(SavedHeader):
     """Once it is verified, `transfer` shows what was paid, and to whom."""
 

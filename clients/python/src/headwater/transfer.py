@@ -36,8 +36,9 @@ NO_LINK = "00" * 32
 """The `last` of a book that has no link yet."""
 MAX_BLOCKS_AHEAD = 2_000_000
 """Over a year of blocks. A height that is further off is a time or a date."""
-# With no height to go by, only this tells a Unix time from one.
-_LEAST_UNIX_TIME = 10**9
+# With no height to go by, only these tell a Unix time, or a date such as 20270131, from one.
+_LEAST_UNIX_TIME, _LEAST_DATE = 10**9, 10**7
+_THIS_CENTURY = range(20_000_101, 21_000_101)
 _DOMAIN = "headwater/transfer"
 _KEY_ENTRY_TAG, _TIP_TAG = 7, 8
 
@@ -212,13 +213,17 @@ class Body(Model):
 
     def _check_heights(self) -> None:
         advice = "give a height of the main ledger, such as the status's `final_height` + 180"
-        # Whoever ends an offer must fit in with its maker's height, however wild that is.
-        if not (self.link and self.link.takes):
-            for name, height in ("valid_from", self.valid_from), ("valid_until", self.valid_until):
-                is_height = (height or 0) < _LEAST_UNIX_TIME
-                require(is_height, "Height", f"`{name}` is a time, {height}: {advice}")
+        advice += ", and its `snapshot_height` as `valid_from`"
         first = self.valid_from or 0
-        last = first + MAX_BLOCKS_AHEAD if first else _LEAST_UNIX_TIME - 1
+        # Whoever ends an offer must fit in with its maker's height, however wild that is. And where
+        # no money moves, a far height does no harm, and serves as a nonce.
+        if self.outputs and not (self.link and self.link.takes):
+            for name, height in ("valid_from", self.valid_from), ("valid_until", self.valid_until):
+                is_far = height is not None and height > first + MAX_BLOCKS_AHEAD
+                is_date = is_far and height in _THIS_CENTURY
+                is_height = (height or 0) < _LEAST_UNIX_TIME and not is_date
+                require(is_height, "Height", f"`{name}` is a time, {height}: {advice}")
+        last = first + MAX_BLOCKS_AHEAD if first else _LEAST_DATE - 1
         for until in (it.offer.until for it in self.outputs if it.offer):
             complaint = f"an offer's `until` is from {first} to {last}, and not {until}: {advice}"
             require(until is None or first <= until <= last, "Height", complaint)
@@ -285,7 +290,9 @@ class Transfer(Model):
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
-        return cls.model_validate(_plain(wire.decode(wire.TRANSFER, data, "transfer for a head")))
+        return cls.model_validate(
+            wire.plain(wire.decode(wire.TRANSFER, data, "transfer for a head"))
+        )
 
     def to_bytes(self) -> bytes:
         """What to keep on disk before sending."""
@@ -357,10 +364,3 @@ def _id_of(body: Body) -> str:
 @lru_cache
 def _bytes_of(transfer: Transfer) -> bytes:
     return wire.TRANSFER.build(transfer.model_dump())
-
-
-def _plain(parsed: object) -> object:
-    """Drops the parser's own fields, whose names start with an underscore."""
-    if isinstance(parsed, dict):
-        return {key: _plain(value) for key, value in parsed.items() if not key.startswith("_")}
-    return [_plain(item) for item in parsed] if isinstance(parsed, list) else parsed

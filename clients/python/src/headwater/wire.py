@@ -90,7 +90,8 @@ DEPOSIT_BODY = c.Struct(
     refund=ADDRESS,
     deadline=U64,
 )
-TRANSFER = c.Struct(body=BODY, witnesses=_list(c.Struct(key=KEY, signature=SIGNATURE)))
+_WITNESSES = _list(c.Struct(key=KEY, signature=SIGNATURE))
+TRANSFER = c.Struct(body=BODY, witnesses=_WITNESSES)
 
 MEMBER_KEYS = c.Struct(head=KEY, fuel=KEY, funds=KEY)
 _HEAD_ASSET = c.Struct(
@@ -120,19 +121,20 @@ _LAST_FIELDS: dict[str, Layout] = {
     "checkpoint": c.Struct(number=U64, digest=HASH),
     "last": c.Flag,
 }
-HEADER_V1 = c.Struct(
-    version=c.Byte,
-    head=HASH,
-    number=U64,
-    previous=HASH,
-    inputs=HASH,
-    transfer_count=U32,
-    transfers_root=HASH,
-    ledger_height=U64,
-    time_ms=U64,
-    member_totals=_list(U64),
+_EVERY_VERSION: dict[str, Layout] = {
+    "head": HASH,
+    "number": U64,
+    "previous": HASH,
+    "inputs": HASH,
+    "transfer_count": U32,
+    "transfers_root": HASH,
+    "ledger_height": U64,
+    "time_ms": U64,
+    "member_totals": _list(U64),
     **_LAST_FIELDS,
-)
+}
+HEADER_V1 = c.Struct(version=c.Byte, **_EVERY_VERSION)
+_TIME_FALL = _option(c.Struct(number=U64, peak_ms=U64))
 _ASSETS = _list(
     c.Struct(asset=U32, member_totals=_list(U64), other_total=U64, deposited=U128, withdrawn=U128)
 )
@@ -145,7 +147,7 @@ _CHANGING = c.Struct(
 HIDDEN = c.Struct(
     inputs=HASH,
     record=HASH,
-    time_fall=_option(c.Struct(number=U64, peak_ms=U64)),
+    time_fall=_TIME_FALL,
     ledger_height=U64,
     **_LAST_FIELDS,
     assets=c.If(lambda context: context.assets is not None, _ASSETS),
@@ -179,6 +181,45 @@ ACCOUNT_FORK = c.Array(3, HASH)
 KEY_ENTRY = c.Sequence(c.Byte, HASH, ADDRESS, U32)
 TIP = c.Sequence(c.Byte, HASH, ADDRESS, HASH)
 
+_HEADER = c.Struct(
+    version=c.Byte,
+    manifest=c.If(c.this.version > 1, HASH),
+    record=c.If(c.this.version > 1, HASH),
+    time_fall=c.If(c.this.version > 1, _TIME_FALL),
+    accounts=c.If(c.this.version > 2, HASH),
+    assets=c.If(c.this.version > 2, _ASSETS),
+    edition=c.If(c.this.version > 2, U32),
+    changing=c.If(c.this.version > 2, _option(_CHANGING)),
+    landmarks=c.If(c.this.version > 2, HASHES),
+    **_EVERY_VERSION,
+)
+_CERTIFICATE = c.Struct(
+    header=_HEADER,
+    signatures=c.IfThenElse(c.this.header.version > 2, _list(c.Bytes(96)), _list(SIGNATURE)),
+    unpaid=ENTRIES,
+)
+_EVENT = c.Struct(
+    height=U64,
+    _tag=c.Byte,
+    deposit=c.If(c.this._tag == 0, c.Struct(number=U64, id=HASH, entries=ENTRIES)),
+    _other=c.If(c.this._tag > 0, c.IfThenElse(c.this._tag == 1, U64, HASH)),
+)
+_DEBIT = c.Struct(ended=c.Optional(c.Struct(c.Const(0, U64), entry=HASH, offer=_OFFER)), **_ENTRY)
+_APPLIED = c.Struct(
+    position=U32,
+    body=c.RawCopy(BODY),
+    witnesses=c.RawCopy(_WITNESSES),
+    debits=_list(c.RawCopy(_DEBIT)),
+)
+EXCERPT = c.Struct(
+    _count=U32,
+    header=_HEADER,
+    _certificate=_option(_CERTIFICATE),
+    events=c.RawCopy(_list(_EVENT)),
+    transfers=_list(_APPLIED),
+)
+"""The first round of a reply from `/v1/excerpts`."""
+
 
 def decode(layout: Layout, data: bytes, name: str) -> Any:
     """Takes only the one true encoding of a value."""
@@ -189,6 +230,13 @@ def decode(layout: Layout, data: bytes, name: str) -> Any:
     except c.ConstructError:
         pass
     raise Invalid("Undecodable", f"the bytes are not one {name}")
+
+
+def plain(parsed: object) -> object:
+    """Drops the parser's own fields, whose names start with an underscore."""
+    if isinstance(parsed, dict):
+        return {key: plain(value) for key, value in parsed.items() if not key.startswith("_")}
+    return [plain(item) for item in parsed] if isinstance(parsed, list) else parsed
 
 
 def in_domain(domain: str, data: bytes) -> bytes:

@@ -2,16 +2,13 @@
 
 mod places;
 
-use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{
-    ApiError, ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery,
-};
+use headwater_api::{ApiError, ErrorCode, FROM_NOW, HeadMark, Payments, PaymentsQuery};
 use headwater_format::{Asset, Manifest};
-use headwater_store::{self as store, Cursor, Horizon, Lens, Movement, MovementKind, Party};
+use headwater_store::{self as store, Cursor, Horizon, Lens, Party, hide_sub_accounts, payment};
 use tokio::time::{Instant, timeout};
 
 use self::places::{Count, Place};
@@ -150,26 +147,6 @@ async fn read_page(
     Ok(page)
 }
 
-/// A reader that has not asked for them may be unable to parse their addresses, and anyone can pay
-/// it from one. So another party's sub-account shows as its account.
-fn hide_sub_accounts(movements: &mut Vec<Movement>) {
-    movements.retain(|movement| !movement.address.is_sub_account());
-    for movement in movements {
-        match &mut movement.kind {
-            MovementKind::Spent { outputs, .. } => {
-                outputs.iter_mut().for_each(|it| it.address = it.address.account());
-            }
-            MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => {
-                let mut named = BTreeSet::new();
-                from.iter_mut().for_each(|payer| *payer = payer.account());
-                from.retain(|payer| named.insert(*payer));
-            }
-            // A reader of offers knows sub-accounts, and must pay the maker's exact address.
-            _ => {}
-        }
-    }
-}
-
 fn page(
     mut found: store::Payments,
     manifest: &Manifest,
@@ -183,39 +160,8 @@ fn page(
     if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
         (found.next, found.caught_up) = (left_out.cursor, false);
     }
-    let payments = found.movements.into_iter().map(|it| payment(it, manifest, &place)).collect();
+    let written = |cursor| place(cursor).to_string();
+    let payments = found.movements.into_iter().map(|it| payment(it, manifest, written)).collect();
     let next = place(found.next).to_string();
     Payments { payments, next, caught_up: found.caught_up }
-}
-
-fn payment(
-    Movement { cursor, time_ms, id, address, asset, amount, kind }: Movement,
-    manifest: &Manifest,
-    place: impl Fn(Cursor) -> Place,
-) -> Payment {
-    let kind = match kind {
-        MovementKind::Deposit { number, entry } => PaymentKind::Deposit { number, entry },
-        MovementKind::Received { entry, reference, is_change: true, .. } => {
-            PaymentKind::Change { entry, reference }
-        }
-        MovementKind::Received { entry, reference, from, .. } => {
-            PaymentKind::Received { entry, reference, from }
-        }
-        MovementKind::Spent { inputs, outputs } => PaymentKind::Spent { inputs, outputs },
-        MovementKind::Withdrawal { number, place, reference, from, .. } => {
-            PaymentKind::Withdrawal { number, place, reference, from }
-        }
-        MovementKind::Returned { entry, reference, offer } => {
-            PaymentKind::Returned { entry, reference, offer }
-        }
-        MovementKind::Offered { entry, reference, maker, offer } => {
-            PaymentKind::Offered { entry, reference, maker, offer }
-        }
-        MovementKind::OfferEnded { entry, maker, offer, by, returned } => {
-            PaymentKind::OfferEnded { entry, maker, offer, by, returned }
-        }
-    };
-    let unit = (!asset.is_coin()).then(|| manifest.unit(asset));
-    let (snapshot, cursor) = (cursor.snapshot, place(cursor.after()).to_string());
-    Payment { cursor, snapshot, time_ms, id, address, amount, unit, kind }
 }

@@ -82,6 +82,13 @@ fn check_stretch<'a>(
     Ok(all_ids)
 }
 
+/// Whether its header vouches for all of it. One of version 1 does not.
+pub fn is_as_recorded(round: &AppliedRound) -> bool {
+    let ids = round.transfers.iter().map(|it| Hash(it.transfer.id().0)).collect();
+    names_transfers(&round.header, ids)
+        && round.header.record().is_some_and(|record| Some(record) == record_of(round))
+}
+
 fn require(round: &AppliedRound, holds: bool, why: &str) -> Result<(), FalseRound> {
     if holds { Ok(()) } else { Err(FalseRound { number: round.header.number, why: why.into() }) }
 }

@@ -44,7 +44,7 @@ use parking_lot::Mutex;
 
 pub use balances::Balances;
 pub(crate) use block::{Outline, Place};
-pub use check::{FalseRound, check_excerpts, check_rounds};
+pub use check::{FalseRound, check_excerpts, check_rounds, is_as_recorded};
 pub use fill::{Filled, Trust};
 pub(crate) use holdings::with;
 pub(crate) use keys::{Key, Posting};

@@ -1,0 +1,76 @@
+"""All that a saved snapshot applied. Unlike a receipt, that shows deposits, and who paid."""
+
+import hashlib
+from dataclasses import dataclass
+from typing import Any
+
+import construct as c
+
+from . import wire
+from .calls import call, call_for_bytes
+from .errors import Invalid, require
+from .header import Header
+from .nodes import Nodes
+from .proofs import Manifest
+from .receipt import SnapshotReceipt
+from .trust import Trust
+
+# 16 full parcels and their debits, with room for the headers that follow.
+_MOST_BYTES = 128 << 20
+
+
+@dataclass(frozen=True)
+class Round:
+    """`events` and `transfers` are as `wire.EXCERPT` parses them."""
+
+    header: Header
+    manifest: Manifest
+    events: Any
+    transfers: Any
+    ids: list[str]
+
+
+def saved_round(nodes: Nodes, trust: Trust, number: int) -> Round:
+    """Raises `Invalid` unless the member proves all of it."""
+    head = trust.manifest().head_id
+    data = call_for_bytes(nodes, f"/v1/excerpts?snapshots={number}", head, _MOST_BYTES)
+    try:
+        shown = wire.EXCERPT.parse(data)
+        header = Header.model_validate(wire.plain(shown.header))
+    except (c.ConstructError, ValueError) as error:
+        raise Invalid("Undecodable", f"snapshot {number} is garbled") from error
+    receipt = call(nodes, SnapshotReceipt, f"/v1/snapshots/{number}/receipt", head=head)
+
+    def signers(manifest: Manifest) -> Manifest:
+        is_its = receipt.verify(manifest, trust.settled).hash == header.hash
+        require(is_its and header.number == number, "Proof", f"that is not snapshot {number}")
+        return manifest.since(header)[0]
+
+    manifest = trust.check(signers)
+    require(header.record is not None, "Version", "a header of version 1 does not show who paid")
+    bodies = (wire.in_domain("transfer", it.body.data) for it in shown.transfers)
+    ids = [hashlib.sha256(it).hexdigest() for it in bodies]
+    is_whole = header.has_applied(ids) and header.record == _record_of(shown)
+    require(is_whole, "Proof", f"that is not what snapshot {number} applied")
+    return Round(header, manifest, shown.events.value, shown.transfers, ids)
+
+
+def money_inputs(body: Any) -> list[str]:
+    """Without a link's tip or a Rekey's key entry."""
+    return list(body.inputs[bool(body.operation) :])
+
+
+def _record_of(shown: Any) -> str | None:
+    # Nothing else needs this extension, so most programs never load it.
+    from blake3 import blake3
+
+    transfers = shown.transfers
+    # The hash has the debits as one list, so this is what ties each to its transfer.
+    positions = [it.position for it in transfers]
+    if positions != sorted(set(positions)) or any(
+        bool(it.debits) != bool(money_inputs(it.body.value)) for it in transfers
+    ):
+        return None
+    debits = [wire.U32.build(it.position) + one.data for it in transfers for one in it.debits]
+    parts = [shown.events.data, wire.U32.build(len(debits)), *debits]
+    return blake3(b"".join(parts + [it.witnesses.data for it in transfers])).hexdigest()
