@@ -33,7 +33,13 @@ test("any height will do to end an offer, or to move no money", () => {
   const offer = { taker: other, price: null, until: UNIX_TIME };
   const back = { amount: 1n, address: own, reference: Buffer.of(), to_main_ledger: false };
   const takes = { entry: "01".repeat(32), maker: own, amount: 1n, offer };
-  const body = hw.linkBody({ book: own, from: own, takes }, head, hw.NO_LINK, [takes.entry], [back]);
+  const body = hw.linkBody(
+    { book: own, from: own, takes },
+    head,
+    hw.NO_LINK,
+    [takes.entry],
+    [back],
+  );
   assert.ok(hw.Transfer.sign({ ...body, valid_from: UNIX_TIME + 1n }, key));
   const empty = hw.linkBody({ book: own, from: own }, head, hw.NO_LINK);
   assert.ok(hw.Transfer.sign({ ...empty, valid_until: 2n ** 60n }, key));

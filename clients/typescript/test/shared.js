@@ -24,7 +24,7 @@ export async function feedOf(client, address, cursor = null, shown = {}) {
 export async function serve(t, answer) {
   const server = createServer(async (request, response) => {
     const reply = await answer(request.url, await buffer(request));
-    const [status, told] = reply ?? [];
+    const [status, told] = reply || [];
     if (reply) response.writeHead(status).end(Buffer.isBuffer(told) ? told : JSON.stringify(told));
     else response.destroy();
   });
