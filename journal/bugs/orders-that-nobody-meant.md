@@ -32,6 +32,11 @@ A 400 tells a caller that its id is unused, so a new rule must not answer for an
 
 A partner's hand-over is not checked, as that order is pending already, and it names every payee with the head. A limited token gets the same refusal for others' ids, used or not.
 
+## In the libraries
+
+Signing needs no network, so Python and TypeScript can judge a height only by `valid_from`, or by its looks. Rust's low-level calls are the format's own, and cannot fail, so its client checks a transfer as it sends it.
+The first such check stopped `headwater rekey`, which uses a huge `valid_until` as a nonce. So that height is checked only where money moves.
+
 ## Errors that named the wrong cause
 
 The same tester found that a whole batch's 409 named nobody, and that a dated order blamed the clock in a stall. The other sites were:
