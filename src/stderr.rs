@@ -49,6 +49,8 @@ pub fn push(line: Vec<u8>) {
 
 /// Waits until all lines are written, for at most `patience`.
 pub fn flush(patience: Duration) {
+    // Or a process that fails for lack of threads could not say so.
+    WRITER.run_if_stranded();
     drop(EMPTIED.wait_timeout_while(lock(), patience, |queue| queue.bytes > 0));
 }
 

@@ -43,4 +43,8 @@ That also replaced seven Tokio runtimes that were only pools. Threads that only 
 
 **The cost** is two more threads in an idle node. The whole mass exit has not been run with them, nor has the speed been compared.
 
+**What a model tester then found.** `exit` read a troubled folder again each second, on new threads, so a shortage in the window aborted it. Those reads now go one by one if they must. It also started a thread for each core, and now runs on its main one.
+A pool that had asked for a thread in vain never asked again, so its jobs waited for another pool's. And a process that could start no thread at all ended with no message, as that needed one.
+With both kept threads hung on the disk and no new one, a real node still contested and settled.
+
 **Tests.** `threads` among the process tests, and the crate's own.

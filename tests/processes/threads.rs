@@ -4,10 +4,15 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use headwater_devnet::{Process, Spec};
+use anyhow::Context;
+use headwater_devnet::{Process, Spec, wait_for};
+use headwater_files::{KIT_FILE, UNREAD_KIT_FILE};
 use rustix::process::{Resource, getrlimit, getuid};
 
 use crate::support::*;
+
+/// In blocks. It does not end until the test mines them.
+const LONG_WINDOW: u64 = 900;
 
 /// For `setpriv`. The limit does not bind root, so then it is another user, who may use root's files.
 fn as_limited_user() -> &'static [&'static str] {
@@ -48,6 +53,51 @@ async fn a_node_its_watchtower_and_the_ledger_go_on_working_with_no_new_thread()
     net.send(0, 1, 1).await;
 }
 
+/// An exit from a head whose nodes are gone. One file beside the kit is damaged, so it is read again and again.
+async fn head_and_exit() -> (Net, Process) {
+    let mut spec = spec(2);
+    spec.terms.window_blocks = LONG_WINDOW;
+    let net = Net::funded(spec).await;
+    let (folder, data) = (net.folder(member(0)), net.data_folder(member(0)));
+    let kit = net.client(member(0)).unwrap().exit_kit().await.unwrap();
+    net.members().for_each(|(_, node)| node.kill());
+    kit.write(&data.join(KIT_FILE)).unwrap();
+    std::fs::write(data.join(UNREAD_KIT_FILE), "damaged").unwrap();
+    let (at, ledger) = (folder.display(), net.plan().ledger_url());
+    let arguments = format!(
+        "exit {} --key {at}/funds.key --fuel-key {at}/fuel.key --ledger {ledger} --yes",
+        data.join(KIT_FILE).display()
+    );
+    let arguments = arguments.split(' ').map(Into::into).collect();
+    (net, Process::new(BINARY.as_ref(), arguments, folder.join("exit.log")))
+}
+
+#[tokio::test]
+async fn an_exit_goes_on_to_its_payout_with_no_new_thread() {
+    let (net, exit) = head_and_exit().await;
+    let exit = exit.through("setpriv", as_limited_user());
+    exit.start().unwrap();
+    wait_for_log(&exit, "the head is").await;
+    limit_threads(&exit, Some(1));
+    // Long enough for some more reads of the folder.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    net.ledger_admin().unwrap().mine(LONG_WINDOW).await.unwrap();
+    let status = wait_for(None, || async { exit.exit_status().context("it runs on") }).await;
+    let log = std::fs::read_to_string(exit.log()).unwrap();
+    assert!(status.unwrap().success() && !log.contains("panicked"), "{log}");
+    assert!(log.contains("The payout is final"), "{log}");
+}
+
+#[tokio::test]
+async fn an_exit_that_can_start_no_thread_at_all_says_so() {
+    let (_net, exit) = head_and_exit().await;
+    let exit = exit.through("prlimit", &["--nproc=1"]).through("setpriv", as_limited_user());
+    exit.start().unwrap();
+    let status = wait_for(None, || async { exit.exit_status().context("it runs on") }).await;
+    let log = std::fs::read_to_string(exit.log()).unwrap();
+    assert!(status.unwrap().code() == Some(1) && log.contains("limit on processes"), "{log}");
+}
+
 fn files_that_say(text: &str, path: &Path) -> Vec<String> {
     match path.read_dir() {
         Ok(all) => all.flatten().flat_map(|it| files_that_say(text, &it.path())).collect(),
@@ -64,12 +114,14 @@ fn files_that_say(text: &str, path: &Path) -> Vec<String> {
 
 /// These panic if no thread can be started. Only a runtime with kept threads may use Tokio's pool.
 #[test]
-fn the_code_of_nodes_and_watchtowers_has_no_call_that_needs_a_new_thread() {
+fn the_code_of_guards_has_no_call_that_needs_a_new_thread() {
     let with_kept_threads =
         ["history/bucket.rs", "history/offsite/mod.rs", "net/src/server.rs", "net/src/threads.rs"];
     let parts = "files head http ledger-net node release server state store tower";
     for call in ["spawn_blocking", "tokio::fs", "lookup_host", "thread::spawn(", "scope.spawn("] {
         let folders = parts.split(' ').map(|it| format!("crates/{it}/src"));
+        let folders =
+            folders.chain(["exit", "node.rs", "watch.rs"].map(|it| format!("src/commands/{it}")));
         let mut found = Vec::from_iter(folders.flat_map(|it| files_that_say(call, it.as_ref())));
         let may = |file: &str| with_kept_threads.iter().any(|it| file.ends_with(it));
         found.retain(|file| call != "spawn_blocking" || !may(file));

@@ -63,7 +63,21 @@ impl Crew {
         let mut state = self.state.lock();
         state.waiting.push_back((name, job));
         self.has_work.notify_one();
-        // This also tries again for earlier jobs, as the threads that they wait for may all hang.
+        self.add_threads(state);
+    }
+
+    /// For the jobs that wait, as the threads that are at work may all hang.
+    pub fn try_again(&'static self) {
+        self.add_threads(self.state.lock());
+    }
+
+    /// Whether no thread runs or is starting, so that nothing would do a job.
+    pub fn is_empty(&self) -> bool {
+        let state = self.state.lock();
+        state.threads + state.free == 0
+    }
+
+    fn add_threads(&'static self, mut state: MutexGuard<State>) {
         while state.waiting.len() > state.free {
             if let Err(error) = self.add_thread(&mut state) {
                 self.is_short.store(true, Relaxed);

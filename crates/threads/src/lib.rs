@@ -18,9 +18,12 @@ pub use crate::pool::Pool;
 /// Tokio does not say that it has failed to start a thread.
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
+/// Why a process does not start.
+pub const NO_THREADS: &str = "it cannot start its threads: raise the limit on processes";
+
 /// Starts the threads that pools share. A process that keeps running calls it first.
 pub fn start() -> io::Result<()> {
-    crew::CREW.start_kept()
+    crew::CREW.start_kept().map_err(|error| io::Error::other(format!("{NO_THREADS}: {error}")))
 }
 
 /// For work that must wait for no other, as any of it may hang on a disk.
@@ -41,7 +44,7 @@ pub fn with_kept_threads(builder: &mut Builder, threads: usize) -> io::Result<Ru
     }
     if runs.recv_timeout(START_PATIENCE).is_err() {
         runtime.shutdown_background();
-        return Err(io::Error::other("it cannot start its threads: raise the limit on processes"));
+        return Err(io::Error::other(NO_THREADS));
     }
     Ok(runtime)
 }

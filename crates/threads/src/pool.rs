@@ -55,7 +55,15 @@ impl Pool {
         self.0.has_work.notify_one();
         if needs_thread {
             self.clone().borrow_thread();
+        } else if self.0.crew.is_short() {
+            self.0.crew.try_again();
         }
+    }
+
+    /// Runs its jobs on the caller's thread if not even one could be started for them.
+    pub fn run_if_stranded(&self) {
+        let next = || self.0.crew.is_empty().then(|| self.0.state.lock().jobs.pop_front())?;
+        std::iter::from_fn(next).for_each(|job| job());
     }
 
     /// Runs it whether or not the result is awaited, and within the caller's runtime.
@@ -150,6 +158,17 @@ mod tests {
         IS_REFUSED.store(false, SeqCst);
         Pool::of(&CREW, "hung", 1).spawn(move || _ = held.recv());
         assert_eq!(waiting.await, 7);
+    }
+
+    #[test]
+    fn so_does_one_whose_own_pool_gets_the_next_job() {
+        static IS_REFUSED: AtomicBool = AtomicBool::new(true);
+        static CREW: Crew = Crew::new(|work| start_unless(&IS_REFUSED, work));
+        let (pool, (done, is_done)) = (Pool::of(&CREW, "one", 1), channel());
+        pool.spawn(move || _ = done.send(()));
+        IS_REFUSED.store(false, SeqCst);
+        pool.spawn(|| {});
+        is_done.recv_timeout(Duration::from_secs(20)).unwrap();
     }
 
     #[tokio::test]

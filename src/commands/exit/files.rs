@@ -1,12 +1,14 @@
 //! The newest certificate in kits, and in the folders beside them.
 //!
 //! Any read may hang, so each has a thread of its own. What it finds late still counts, and
-//! what has failed is read again, as the error may pass.
+//! what has failed is read again, as the error may pass. The threads for that start with the
+//! command, as none may start later.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -44,7 +46,7 @@ pub struct Found {
 impl Found {
     /// Reads all that can be read, and also returns what went wrong.
     pub fn in_files(paths: &[PathBuf]) -> Result<(Self, Vec<String>)> {
-        let mut reads = Reads::start(paths, read_kit);
+        let mut reads = Reads::start(paths, read_kit)?;
         let mut kits = reads.wait(|kit| matches!(kit, Some(Kit::Sound(_))));
         kits.sort_by_key(|(path, _)| paths.iter().position(|given| given == path));
         let mut failed = reads.unanswered.clone();
@@ -79,12 +81,12 @@ impl Found {
             }
         }
         let (of_kits, of_folders) = (found.clone(), found.clone());
-        std::thread::spawn(move || of_kits.take_late(reads.results));
+        start_thread(move || of_kits.take_late(reads.results))?;
 
-        let mut reads = Reads::start(paths, move |kit| of_folders.read_beside(kit));
+        let mut reads = Reads::start(paths, move |kit| of_folders.read_beside(kit))?;
         let read = reads.wait(|_| found.has_any());
         let troubled = read.iter().filter(|(_, trouble)| trouble.is_some()).map(|it| &it.0);
-        found.keep_trying(&failed, troubled.chain(&reads.unanswered));
+        found.keep_trying(&failed, troubled.chain(&reads.unanswered))?;
         troubles.extend(read.into_iter().filter_map(|(_, trouble)| trouble));
         troubles.extend(reads.complaints("the folder of "));
         ensure!(found.has_any(), "{NO_KIT}: {}", troubles.join("; "));
@@ -137,26 +139,27 @@ impl Found {
         &self,
         kits: &BTreeSet<PathBuf>,
         folders: impl Iterator<Item = &'a PathBuf>,
-    ) {
+    ) -> Result<()> {
         let until_done = |path: &Path, read: fn(&Self, &Path) -> bool| {
             let (found, path) = (self.clone(), path.to_owned());
-            std::thread::spawn(move || {
+            start_thread(move || {
                 std::thread::sleep(REREAD_PAUSE);
                 while !read(&found, &path) {
                     std::thread::sleep(REREAD_PAUSE);
                 }
-            });
+            })
         };
         for kit in kits {
             until_done(kit, |found, kit| {
                 // A pipe can be read only once.
                 let read = kit.is_file().then(|| ExitKit::read(kit).ok()).flatten();
                 read.map(|it| (found.consider(it.certificate), found.read_beside(kit))).is_some()
-            });
+            })?;
         }
         for kit in BTreeSet::from_iter(folders.cloned().chain(kits.iter().cloned())) {
-            until_done(&kit, |found, kit| kit.is_file() && found.read_beside(kit).is_none());
+            until_done(&kit, |found, kit| kit.is_file() && found.read_beside(kit).is_none())?;
         }
+        Ok(())
     }
 
     /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
@@ -179,14 +182,13 @@ impl Found {
 
     fn read_folder(&self, folder: &Path) -> Result<()> {
         let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
-        std::thread::scope(|scope| {
-            let of_tower =
-                scope.spawn(|| stored_certificate(folder, &self.claimed).and_then(consider));
-            let of_aside = scope.spawn(|| {
-                let aside = folder.join(UNREAD_KIT_FILE);
-                let kit = aside.exists().then(|| ExitKit::read(&aside)).transpose()?;
-                consider(kit.map(|it| it.certificate))
-            });
+        let of_tower = || stored_certificate(folder, &self.claimed).and_then(consider).map(drop);
+        let of_aside = || {
+            let aside = folder.join(UNREAD_KIT_FILE);
+            let kit = aside.exists().then(|| ExitKit::read(&aside)).transpose()?;
+            consider(kit.map(|it| it.certificate)).map(drop)
+        };
+        let of_log = || {
             let log = read_log(folder, &self.claimed, |it| _ = self.consider((**it).clone()))?;
             consider(log.best.map(Arc::unwrap_or_clone))?;
             ensure!(
@@ -194,10 +196,26 @@ impl Found {
                 "its log is damaged, or was cut short: {}",
                 log.repairs.join("; ")
             );
-            let mut others = [of_tower, of_aside].into_iter();
-            others.try_for_each(|it| it.join().expect("a read does not panic").map(drop))
-        })
+            Ok(())
+        };
+        read_together([&of_log, &of_tower, &of_aside])
     }
+}
+
+fn start_thread(work: impl FnOnce() + Send + 'static) -> Result<()> {
+    Builder::new().spawn(work).map(drop).context(headwater_threads::NO_THREADS)
+}
+
+/// Makes every read, and gives the first error. Those for which no thread can start go one by one.
+fn read_together(reads: [&(dyn Fn() -> Result<()> + Sync); 3]) -> Result<()> {
+    std::thread::scope(|scope| {
+        let started = reads.map(|read| Builder::new().spawn_scoped(scope, read).map_err(|_| read));
+        let begun = started.map(|it| it.map_err(|read| read()));
+        begun.into_iter().try_for_each(|it| match it {
+            Ok(thread) => thread.join().expect("a read does not panic"),
+            Err(read_here) => read_here,
+        })
+    })
 }
 
 struct Reads<T> {
@@ -206,14 +224,17 @@ struct Reads<T> {
 }
 
 impl<T: Send + 'static> Reads<T> {
-    fn start(paths: &[PathBuf], read: impl Fn(&Path) -> T + Clone + Send + 'static) -> Self {
+    fn start(
+        paths: &[PathBuf],
+        read: impl Fn(&Path) -> T + Clone + Send + 'static,
+    ) -> Result<Self> {
         let ((sender, results), unanswered) =
             (mpsc::channel(), BTreeSet::from_iter(paths.to_vec()));
         for path in &unanswered {
             let (path, sender, read) = (path.clone(), sender.clone(), read.clone());
-            std::thread::spawn(move || _ = sender.send((path.clone(), read(&path))));
+            start_thread(move || _ = sender.send((path.clone(), read(&path))))?;
         }
-        Self { results, unanswered }
+        Ok(Self { results, unanswered })
     }
 
     /// Waits for all, or for [`PATIENCE`] once `will_do` holds: of the last result, or at the start.

@@ -54,12 +54,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    // It runs for a whole window, in which no further thread may be able to start.
+    headwater_threads::start()?;
+    headwater_ledger_net::ledger_thread();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     out.start_logging();
     let (search, unread) = Search::new(&args.kits, &args.ask_node, &args.ask_tower)?;
     let key = read_key(&args.key)?;
     let fuel_key = args.fuel_key.as_deref().map_or(Ok(key.clone()), read_key)?;
     let ledger = args.ledger.client()?;
-    super::block_on(async {
+    super::block_on_runtime(runtime, async {
         if args.dry_run {
             // Only a real run waits for a ledger that is out of reach.
             ledger.info().await?;
