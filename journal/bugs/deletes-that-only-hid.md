@@ -17,4 +17,7 @@ Found by a model reviewer, by reading. We then reproduced it on a mock, and on S
 **Details.** A store with no versions need not know the listing, so its failure is a trouble only once some reply has had a version's header. After ten refusals in a row only a sample is tried, which makes about 2√n requests for n locked objects.
 A lock on a merged volume is normal for a firm that uses Object Lock, and a trouble would page it for years. So that is only counted, and only an expired part is a trouble.
 
+**What a model tester then found.** While versioning is suspended, a marker and the next object both have the id `null`. So erasing a damaged part's marker could erase the sound part that a mate had stored since the listing. Such a marker now stays.
+Any trouble also made the forecast of a full disk assume that no part leaves it, and a lock can be a trouble for years. Those of erasing no longer count there.
+
 **Tests.** `history::versions`.

@@ -16,7 +16,19 @@ pub struct Versions {
     hidden: BTreeMap<(String, String), Option<usize>>,
     made: usize,
     is_locked: bool,
+    /// A delete then removes the object, and its marker has the id that a new object would have.
+    is_suspended: bool,
+    /// The access key may not list versions.
+    is_unlisted: bool,
+    /// Someone writes this object again as soon as a listing has shown it as hidden.
+    rewritten: Option<String>,
+    /// Since then.
+    listings: usize,
 }
+
+const NULL: &str = "null";
+const DENIED: (StatusCode, &str) =
+    (StatusCode::FORBIDDEN, "<Error><Code>AccessDenied</Code></Error>");
 
 impl Versions {
     /// None for a request that versioning does not change.
@@ -28,12 +40,26 @@ impl Versions {
         query: &BTreeMap<String, String>,
     ) -> Option<Response> {
         Some(match (method, query.get("versionId")) {
-            (&Method::GET, _) if query.contains_key("versions") => self.page(query).into_response(),
+            (&Method::GET, _) if query.contains_key("versions") && self.is_unlisted => {
+                DENIED.into_response()
+            }
+            (&Method::GET, _) if query.contains_key("versions") => {
+                let page = self.page(query);
+                self.listings += usize::from(!query.contains_key("key-marker"));
+                if let Some(key) = self.rewritten.take_if(|key| page.contains(&**key)) {
+                    self.hidden.remove(&(key.clone(), NULL.into()));
+                    objects.insert(key, "anew".into());
+                    self.listings = 0;
+                }
+                page.into_response()
+            }
             (&Method::DELETE, Some(id)) => {
                 let version = (key.to_owned(), id.clone());
                 if self.is_locked && self.hidden[&version].is_some() {
-                    let error = "<Error><Code>AccessDenied</Code></Error>";
-                    return Some((StatusCode::FORBIDDEN, error).into_response());
+                    return Some(DENIED.into_response());
+                }
+                if id == NULL {
+                    objects.remove(key);
                 }
                 self.hidden.remove(&version);
                 StatusCode::NO_CONTENT.into_response()
@@ -47,6 +73,11 @@ impl Versions {
     }
 
     fn hide(&mut self, objects: &mut BTreeMap<String, Bytes>, key: &str) {
+        if self.is_suspended {
+            objects.remove(key);
+            self.hidden.insert((key.into(), NULL.into()), None);
+            return;
+        }
         for size in objects.remove(key).map(|it| Some(it.len())).into_iter().chain([None]) {
             self.made += 1;
             self.hidden.insert((key.into(), format!("v+{:06}", self.made)), size);
@@ -135,4 +166,46 @@ async fn a_merged_volume_is_erased_but_nothing_in_use_that_someone_else_has_dele
     with(|it| std::mem::take(&mut it.is_locked));
     pair.until(|| with(|it| !it.hidden.keys().any(|it| it.0.contains("0123456789abcdef")))).await;
     assert!(with(|it| it.keeps(|key| key.ends_with(".part"))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_versioning_suspended_a_part_that_a_mate_writes_again_is_not_erased() {
+    let (s3, port) = start_s3("tester").await;
+    s3.lock().unwrap().versions = Some(Versions { is_suspended: true, ..Default::default() });
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.trade_until(|pair| pair.has_first(0, ".stored")).await;
+
+    // A mate's part has the same rounds as this node's first, and is damaged.
+    pair.net.member(member(0)).kill();
+    let mates = {
+        let s3 = &mut *s3.lock().unwrap();
+        let is_first = |it: &&String| starts_at_1(Path::new(it)) && it.ends_with(".part");
+        let own = s3.objects.keys().find(is_first).unwrap();
+        let mates = format!("{}-0123456789abcdef.part", own.rsplit_once('-').unwrap().0);
+        s3.objects.insert(mates.clone(), "cut".into());
+        s3.versions.as_mut().unwrap().rewritten = Some(mates.clone());
+        mates
+    };
+    pair.net.member(member(0)).start().unwrap();
+    let has_gone_on = |it: &Versions| it.rewritten.is_none() && it.listings > 0;
+    pair.until(|| s3.lock().unwrap().versions.as_ref().is_some_and(has_gone_on)).await;
+    assert!(s3.lock().unwrap().objects.contains_key(&mates));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_may_not_list_versions_holds_up_nothing_else_and_the_status_names_it() {
+    let (s3, port) = start_s3("tester").await;
+    let versions = Versions { is_suspended: true, is_unlisted: true, ..Default::default() };
+    s3.lock().unwrap().versions = Some(versions);
+    let mut pair =
+        Pair::start(|at| format!("[history]\nkeep_days = 1e-8\n{}", s3_at(port, at))).await;
+    let hidden = || s3.lock().unwrap().versions.as_ref().unwrap().hidden.len();
+    pair.trade_until(|_| hidden() > 0).await;
+    pair.wait_for_trouble("s3:ListBucketVersions").await;
+    let before = hidden();
+    pair.trade_until(|_| hidden() > before).await;
+
+    s3.lock().unwrap().versions.as_mut().unwrap().is_unlisted = false;
+    pair.until(|| hidden() == 0).await;
+    wait_for_history(&pair.net, 0, |it| it.troubles.is_empty()).await;
 }

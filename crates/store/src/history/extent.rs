@@ -48,6 +48,10 @@ impl Database {
         time_ms.map_or_else(|error| error, |time_ms| HistoryError::Gone { first, time_ms })
     }
 
+    /// Erasing deleted objects, and among them expired parts. Their troubles can last for years, and
+    /// keep no part on this disk.
+    pub const ERASING_TASKS: [&str; 2] = ["erasing deleted objects", "expired parts"];
+
     /// For the status. None says that the task works again.
     pub fn note_trouble(&self, task: &'static str, trouble: Option<String>) -> Option<String> {
         let mut troubles = self.history().troubles.lock();
@@ -93,11 +97,13 @@ impl Database {
         let shelved_bytes: u64 = volumes.iter().map(|volume| volume.label.part_bytes).sum();
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
-        let mut troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
+        let by_task = history.troubles.lock().clone();
+        let is_sound = by_task.keys().all(|task| Self::ERASING_TASKS.contains(task));
+        let mut troubles = Vec::from_iter(by_task.into_values());
         // Parts pile up behind a store that is slow, just as behind one that fails.
         let most_bytes =
             self.room_for_parts() + LEAVING_PARTS * self.shared.config.largest_segment_bytes();
-        let keeps_up = troubles.is_empty() && history.holdings.lock().local().bytes() <= most_bytes;
+        let keeps_up = is_sound && history.holdings.lock().local().bytes() <= most_bytes;
         let part_share = if has_store && keeps_up { 0.0 } else { 1.0 };
         troubles.extend(self.loss().into_iter().chain(self.unproven_payers()));
         let may_have_lost_records = self.may_have_lost_records();

@@ -1,6 +1,7 @@
 //! What the status says of history's growth, and of parts that are out of reach.
 
 use headwater_format::{Body, Entry, EntryId, Output};
+use headwater_store::Database;
 
 use crate::head::*;
 use crate::history::Past;
@@ -54,4 +55,13 @@ fn a_store_that_falls_behind_does_not_hide_a_filling_disk() {
     assert_eq!(days(), Some(with_no_store));
     upload(&head.db);
     assert!(days().unwrap() > 2.0 * with_no_store);
+
+    // What the store will not erase takes no room on this disk.
+    let with_store = days();
+    for task in Database::ERASING_TASKS {
+        head.db.note_trouble(task, Some("refused".into()));
+    }
+    assert_eq!(days(), with_store);
+    head.db.note_trouble("uploading", Some("refused".into()));
+    assert!(days() < with_store);
 }

@@ -31,6 +31,12 @@ impl Hidden {
         self.versions.iter().fold(0, |sum, it| sum.saturating_add(it.object.bytes))
     }
 
+    /// While versioning is suspended, a new object takes over the id `null`. Erasing that would then
+    /// hit one that was written since the listing.
+    pub fn has_reusable_id(&self) -> bool {
+        self.versions.iter().any(|it| it.id == "null")
+    }
+
     /// 0 if only markers are left.
     pub fn written_ms(&self) -> u64 {
         let written = self.versions.iter().filter(|it| !it.is_marker);

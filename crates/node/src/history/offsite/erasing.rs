@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_store::{CheckpointObject, PartName, VolumeName};
+use headwater_store::{CheckpointObject, Database, PartName, VolumeName};
 use tokio::time::Instant;
 
 use super::{LOOK_AROUND, Offsite};
 use crate::history::bucket::{FOLDER_ROUNDS, Hidden, Place};
 use crate::history::report;
 
+const ERASING: &str = Database::ERASING_TASKS[0];
+const ERASING_EXPIRED: &str = Database::ERASING_TASKS[1];
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// A lock of years keeps millions of objects, which take long to list.
 const REST_FACTOR: u32 = 10;
@@ -42,7 +44,7 @@ impl Offsite {
     pub(super) async fn keep_erasing(&self) {
         let (mut seen, mut first_folder, mut pause) = (None, 0, LOOK_AROUND);
         let (mut rests_until, mut again_at) = (Instant::now(), None);
-        self.repeat("erasing deleted objects", async || {
+        self.repeat(ERASING, async || {
             let (needless, began) = (self.findings.borrow().needless.clone(), Instant::now());
             let news = needless.audited_at.map(|at| (at, self.bucket.objects_hidden()));
             if (news == seen && again_at.is_none_or(|at| began < at)) || began < rests_until {
@@ -78,8 +80,10 @@ impl Offsite {
                 PartName::parse(&it.name).is_some_and(is_due)
             };
             self.erase(hidden.extract_if(.., has_expired).collect(), &mut expired).await?;
+            let is_damaged = |part| needless.damaged.contains(&part);
+            // Only such a name can be of use again, as a mate may store the sound part.
             hidden.retain(|it| {
-                PartName::parse(&it.name).is_some_and(|it| needless.damaged.contains(&it))
+                PartName::parse(&it.name).is_some_and(is_damaged) && !it.has_reusable_id()
             });
             self.erase(hidden, &mut others).await?;
         }
@@ -93,7 +97,7 @@ impl Offsite {
         // A lock keeps the others as a matter of course, but these break the limit that the firm has set.
         let what = "the object store keeps parts that are past `keep_days`, as it does under Object \
                     Lock, or if the access key lacks s3:DeleteObjectVersion. It says";
-        report(&self.db, "expired parts", what, expired.why.as_ref());
+        report(&self.db, ERASING_EXPIRED, what, expired.why.as_ref());
         Ok(expired.why.or(others.why).is_some())
     }
 
