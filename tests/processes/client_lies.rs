@@ -299,13 +299,23 @@ async fn feed_of(client: &Client, address: Address) -> Vec<Payment> {
 }
 
 /// Gives `page` for any feed, and replaces some bytes in rounds.
-async fn feed_liar(to: String, page: Value, forgery: Option<[Vec<u8>; 2]>) -> String {
+async fn feed_liar(
+    to: String,
+    page: Value,
+    forgery: Option<[Vec<u8>; 2]>,
+    is_held: bool,
+) -> String {
     serve(move |method: Method, uri: Uri, headers: HeaderMap| async move {
         if uri.path().ends_with("/payments") {
             return (StatusCode::OK, page.to_string().into());
         }
         let (status, bytes) = pass_on(&to, method, &uri.to_string(), headers).await;
         let mut bytes = bytes.to_vec();
+        if !is_held && uri.path().ends_with("/receipt") {
+            let mut receipt: Value = serde_json::from_slice(&bytes).unwrap();
+            receipt["holds"] = json!([]);
+            bytes = receipt.to_string().into();
+        }
         if let Some([real, forged]) = forgery.filter(|_| uri.path() == "/v1/excerpts") {
             while let Some(at) = bytes.windows(real.len()).position(|it| it == real) {
                 bytes[at..at + real.len()].copy_from_slice(&forged);
@@ -323,7 +333,9 @@ async fn a_false_page_is_never_given() {
     let (honest, forged) = (b"invoice 7".to_vec(), b"invoice 8".to_vec());
     head.pay(100_000).await;
     let output = Output { reference: honest.clone(), ..Output::new(30, address) };
-    deliver(&head.own(), &head.0.prepare(member(1), output).await.unwrap()).await.unwrap();
+    let mut paid = head.0.prepare(member(1), output).await.unwrap();
+    deliver(&head.own(), &paid).await.unwrap();
+    paid.body.outputs[0].reference = forged.clone();
     let feed = feed_of(&head.wary(&head.url()), address).await;
     assert_eq!(feed, feed_of(&head.own(), address).await);
 
@@ -348,6 +360,10 @@ async fn a_false_page_is_never_given() {
                     _ => value.clone(),
                 };
             }
+            if item == real && case["forges"] == "reference" {
+                let id = paid.id();
+                (told["id"], told["entry"]) = (json!(id), json!(EntryId::of_output(id, 0)));
+            }
             items.push(told);
         }
         match case["page"].as_str() {
@@ -363,7 +379,7 @@ async fn a_false_page_is_never_given() {
             _ => [encode(&real.time_ms), encode(&7u64)],
         });
         let page = json!({ "payments": items, "next": next, "caught_up": true });
-        let url = feed_liar(head.url(), page, forgery).await;
+        let url = feed_liar(head.url(), page, forgery, case["page"] != "unheld").await;
         let outcome = head.wary(&url).payments(&address, &query).await;
         assert!(matches!(outcome, Err(Error::Unproven(_))), "{}: {outcome:?}", case["name"]);
     }

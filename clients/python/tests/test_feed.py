@@ -115,10 +115,17 @@ def test_a_false_page_is_never_given(head: Head, payer: Party, case: Any) -> Non
         "time": (real.time_ms.to_bytes(8, "little"), (7).to_bytes(8, "little")),
     }
     way = case.get("page")
+    if case.get("forges") == "reference":
+        body = head.own.receipt(real.id).transfer
+        outputs = (body.outputs[0].model_copy(update={"reference": FORGED}),)
+        forged = body.model_copy(update={"outputs": outputs}).sign(payer.key)
+        sets |= {"id": forged.id, "entry": forged.output_id(0)}
 
     def lie(path: str, truth: Callable[[str], Any]) -> object:
         if path.startswith("/v1/excerpts") and "forges" in case:
             return head.ask(path).data.replace(*forgeries[case["forges"]])
+        if path.endswith("/receipt") and way == "unheld":
+            return truth(path) | {"holds": []}
         if "/payments" not in path:
             return None
         whose = payer.address if way == "of_another" else address

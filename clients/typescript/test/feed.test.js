@@ -56,6 +56,54 @@ const paid = await save(
   await new hw.Wallet(own, payer.key).prepare({ amount: 30n, address, reference: HONEST }),
 );
 
+async function ask(path) {
+  const reply = await fetch(url + path, { headers: { authorization: `Bearer ${token}` } });
+  return Buffer.from(await reply.arrayBuffer());
+}
+
+for (const { name, of, sets = {}, forges, page: way } of cases("feed-lies.json")) {
+  test(`a false page is never given: ${name}`, async (t) => {
+    const real = (await feedOf(own, address)).findLast((it) => it.kind === of);
+    const stranger = hw.SecretKey.generate().public;
+    const standIns = { forged: FORGED.toString("hex"), stranger: [hw.addressOf(stranger)] };
+    const changes = Object.entries(sets).map(([field, it]) => [field, standIns[it] ?? it]);
+    if (forges === "reference") {
+      const outputs = [{ ...paid.body.outputs[0], reference: FORGED }];
+      const forged = hw.Transfer.sign({ ...paid.body, outputs }, payer.key);
+      changes.push(["id", forged.id], ["entry", forged.outputId(0)]);
+    }
+    const timeOf = (ms) => Buffer.from(BigUint64Array.of(BigInt(ms)).buffer).toString("hex");
+    const forgeries = {
+      reference: [HONEST.toString("hex"), FORGED.toString("hex")],
+      payer: [payer.key.public, stranger],
+      time: [timeOf(real.time_ms), timeOf(7)],
+    };
+    const liar = await serve(t, async (path) => {
+      if (path.startsWith("/v1/excerpts") && forges) {
+        const forged = (await ask(path)).toString("hex").replaceAll(...forgeries[forges]);
+        return [200, Buffer.from(forged, "hex")];
+      }
+      if (path.includes("/receipt") && way === "unheld") {
+        return [200, { ...JSON.parse(await ask(path)), holds: [] }];
+      }
+      if (!path.includes("/payments")) return [200, await ask(path)];
+      const whose = way === "of_another" ? payer.address : address;
+      const page = JSON.parse(await ask(`/v1/addresses/${whose}/payments?from=${real.snapshot}`));
+      const payments = page.payments
+        .filter((it) => it.snapshot === real.snapshot)
+        .map((it) => (it.cursor === real.cursor ? { ...it, ...Object.fromEntries(changes) } : it));
+      const told = {
+        repeats: { payments: [...payments, ...payments] },
+        drops: { payments: payments.filter((it) => it.cursor !== real.cursor) },
+        goes_back: { payments: [], next: "1" },
+      };
+      return [200, { ...page, payments, ...told[way] }];
+    });
+    const cursor = way === "ignores_cursor" ? real.cursor : String(real.snapshot);
+    await assert.rejects(wary(liar).follow(address, cursor).next(), /has not proven its feed/);
+  });
+}
+
 test("every kind of item is proven", async () => {
   const [one, two, euro] = [new Party(), new Party(), { asset: hw.unitOf(manifest, "EUR").asset }];
   const leaving = { to_main_ledger: true };
@@ -97,46 +145,6 @@ test("every kind of item is proven", async () => {
     assert.deepEqual(page.payments, [item]);
   }
 });
-
-async function ask(path) {
-  const reply = await fetch(url + path, { headers: { authorization: `Bearer ${token}` } });
-  return Buffer.from(await reply.arrayBuffer());
-}
-
-for (const { name, of, sets = {}, forges, page: way } of cases("feed-lies.json")) {
-  test(`a false page is never given: ${name}`, async (t) => {
-    const real = (await feedOf(own, address)).findLast((it) => it.kind === of);
-    const stranger = hw.SecretKey.generate().public;
-    const standIns = { forged: FORGED.toString("hex"), stranger: [hw.addressOf(stranger)] };
-    const changes = Object.entries(sets).map(([field, it]) => [field, standIns[it] ?? it]);
-    const timeOf = (ms) => Buffer.from(BigUint64Array.of(BigInt(ms)).buffer).toString("hex");
-    const forgeries = {
-      reference: [HONEST.toString("hex"), FORGED.toString("hex")],
-      payer: [payer.key.public, stranger],
-      time: [timeOf(real.time_ms), timeOf(7)],
-    };
-    const liar = await serve(t, async (path) => {
-      if (path.startsWith("/v1/excerpts") && forges) {
-        const forged = (await ask(path)).toString("hex").replaceAll(...forgeries[forges]);
-        return [200, Buffer.from(forged, "hex")];
-      }
-      if (!path.includes("/payments")) return [200, await ask(path)];
-      const whose = way === "of_another" ? payer.address : address;
-      const page = JSON.parse(await ask(`/v1/addresses/${whose}/payments?from=${real.snapshot}`));
-      const payments = page.payments
-        .filter((it) => it.snapshot === real.snapshot)
-        .map((it) => (it.cursor === real.cursor ? { ...it, ...Object.fromEntries(changes) } : it));
-      const told = {
-        repeats: { payments: [...payments, ...payments] },
-        drops: { payments: payments.filter((it) => it.cursor !== real.cursor) },
-        goes_back: { payments: [], next: "1" },
-      };
-      return [200, { ...page, payments, ...told[way] }];
-    });
-    const cursor = way === "ignores_cursor" ? real.cursor : String(real.snapshot);
-    await assert.rejects(wary(liar).follow(address, cursor).next(), /has not proven its feed/);
-  });
-}
 
 test("a feed needs the manifest of its head", async (t) => {
   const [bare, named] = [new hw.Client(url, token), hw.addressOf(funds.public, null, head)];
