@@ -15,6 +15,7 @@ mod standings;
 mod steps;
 mod versions;
 
+use headwater_mutants::mutant;
 use headwater_step::Lanes;
 
 use clocks::Clocks;
@@ -84,7 +85,9 @@ impl Stalls {
         steps.next.watch(executed + 1..executed + 2, now_us);
         steps.executed.watch(votes.signing().oldest().map_or(0..0, |it| it..executed + 1), now_us);
         steps.certified.watch(saved + 1..certified + 1, now_us);
-        steps.saving.watch(saved + 1..lanes.sealed() + 1, now_us);
+        let opened =
+            if mutant("excuse-from-the-own-seal") { 0 } else { lanes.parcels().highest_round() };
+        steps.saving.watch(saved + 1..lanes.sealed().max(opened) + 1, now_us);
         steps.moving_since_us =
             steps.moving_since_us.or(Some(now_us)).filter(|_| !are_rounds_stopped);
     }

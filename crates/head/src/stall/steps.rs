@@ -32,11 +32,12 @@ impl Step {
 }
 
 /// An honest peer may seal nothing more until the open rounds are saved, and a liar can drag one out
-/// without any single step of it lasting a second.
+/// without any single step of it lasting a second. A round is open from anyone's seal, as that peer
+/// may have sealed it long before this member did.
 #[derive(Default)]
 pub(crate) struct Saving {
     unsaved: Step,
-    /// When the oldest unsaved round was sealed.
+    /// When the oldest unsaved round was first sealed.
     oldest_us: Option<u64>,
     /// When each slow round was sealed and saved, for `SEALING_US` after that.
     slow_us: Vec<(u64, u64)>,

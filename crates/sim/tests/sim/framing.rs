@@ -5,6 +5,7 @@ use headwater_head::{Condition, Debt, Owed};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::{assert_race_catches, assert_script_catches};
+use crate::pending::child_of;
 use crate::script::{Script, funded, with_liar};
 
 const LIAR: usize = 2;
@@ -191,6 +192,31 @@ fn a_stall_keeps_its_name_while_its_rounds_are_saved() {
         {
             assert_eq!(status.waiting_for, [LIAR]);
             world.run_us(50)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_peer_that_sealed_a_stuck_round_first_is_not_named_for_what_it_streams_next() {
+    assert_race_catches("excuse-from-the-own-seal", |seed| {
+        let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, seed)?;
+        // The size of the lie depends on the round's number.
+        world.trade(seed as usize)?;
+        // Each seals the second round once it has the first, which node 1 does sooner.
+        world.inject_for(Fault::Cut { from: LIAR, to: 1 }, 100_000)?;
+        world.inject_for(Fault::Cut { from: LIAR, to: 0 }, 300_000)?;
+        let parent = world.payment();
+        world.send_transfer(1, &parent);
+        world.run_us(5_000)?;
+        world.inject(lie(Lie::InflatedHeight))?;
+        world.run_us(150_000)?;
+        let child = child_of(&mut world, &parent, None);
+        world.send_transfer(1, &child);
+        for _ in 0..200 {
+            world.run_us(10_000)?;
+            let owed = world.status_of(0)?.owed;
+            assert!(owed.iter().all(|it| it.member == LIAR), "{owed:?}");
         }
         Ok(())
     });

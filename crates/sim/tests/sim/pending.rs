@@ -21,7 +21,7 @@ const PAUSE: Fault = Fault::Pause { node: 0 };
 const NEVER_MADE: Answer = Answer::Rejected(Rejection::InputNeverMade);
 
 /// Spends the first output of `parent`.
-fn child_of(world: &mut World, parent: &Transfer, valid_until: Option<u64>) -> Transfer {
+pub fn child_of(world: &mut World, parent: &Transfer, valid_until: Option<u64>) -> Transfer {
     let coin = (EntryId::of_output(parent.id(), 0), parent.body.outputs[0].entry());
     let outputs = vec![Output::new(coin.1.amount, world.address(0))];
     let mut wallets = world.wallets(0);

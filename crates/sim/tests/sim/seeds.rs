@@ -111,10 +111,3 @@ fn a_seed_replays_exactly() {
         assert!(fingerprints.insert(one.fingerprint), "seed {seed} repeats another");
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: an honest member is blamed")]
-fn an_inflated_height_gets_no_honest_member_blamed() {
-    let verdict = simulate(2_091_001_303).verdict;
-    assert!(verdict.is_ok(), "known issue: an honest member is blamed: {verdict:?}");
-}
