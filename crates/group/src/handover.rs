@@ -158,6 +158,11 @@ impl Handover {
         }
     }
 
+    /// It is remembered, so that nodes which are all overloaded do not keep handing over.
+    pub fn on_hung_reads(&mut self, now_us: u64) {
+        self.slow = Some((NodeTrouble::SlowDisk, now_us + SLOW_MEMORY_US));
+    }
+
     pub fn silent_peers(&self) -> u16 {
         self.silent
     }

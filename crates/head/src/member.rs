@@ -72,7 +72,7 @@ impl Member {
             keeper.amending.on_data_lost(&mut keeper.out);
         }
         let role = Role::Voter(Box::new(Voter::new(&keeper.identity, None)));
-        Self { role, keeper, orders: Orders::default() }
+        Self { role, keeper, orders: Orders::new(now.mono_us) }
     }
 
     /// Fails if that order is void. A group asks this for the orders that it carries out itself.

@@ -26,17 +26,27 @@ impl Order {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Orders {
+    /// It knows of none that was answered before this.
+    started_us: u64,
     latest: Option<Order>,
     /// Not those about a group's machines, which an operator may give just to get a close through.
     latest_on_head: Option<Order>,
 }
 
 impl Orders {
+    pub fn new(started_us: u64) -> Self {
+        Self { started_us, latest: None, latest_on_head: None }
+    }
+
     pub fn admit(&mut self, order: &Order, now_us: u64) -> Result<(), Failure> {
         if now_us >= order.until_us && !mutant("obey-a-late-order") {
             return Err(Failure::Void(Void::Late));
+        }
+        // An exit must not wait for a node that stays up.
+        let may_be_overtaken = order.given_us < self.started_us && !order.request.is_close();
+        if may_be_overtaken && !mutant("obey-an-order-from-before-the-start") {
+            return Err(Failure::Void(Void::Restarted));
         }
         let is_close = order.request.is_close() && !mutant("void-a-close-for-a-retirement");
         let rival = if is_close { &self.latest_on_head } else { &self.latest };

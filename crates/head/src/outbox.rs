@@ -9,7 +9,7 @@ use headwater_store::Record;
 use crate::config::Now;
 use crate::exposure::Exposure;
 use crate::interface::Effect;
-use crate::jobs::{Done, Job, Task};
+use crate::jobs::{Done, Finished, Job, JobKind, Task};
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
@@ -18,6 +18,27 @@ use crate::unwritten::Unwritten;
 
 /// Far longer than a step, so that only a stall gives a held record a sync of its own.
 const HELD_US: u64 = 50_000;
+
+/// Counts the looks that find a disk no further. A process that is paused takes none meanwhile.
+#[derive(Default)]
+struct Looks(Option<(u32, u64)>);
+
+impl Looks {
+    /// Returns when to look again.
+    fn take(&mut self, now_us: u64) -> u64 {
+        let (looks, looked_us) = self.0.get_or_insert((0, now_us));
+        if *looked_us + HUNG_LOOK_US <= now_us {
+            (*looks, *looked_us) = (looks.saturating_add(1), now_us);
+        }
+        // The poll that finds it hung has passed the stages that were waiting.
+        let is_news = *looks == HUNG_LOOKS && *looked_us == now_us;
+        if is_news { now_us + 1 } else { *looked_us + HUNG_LOOK_US }
+    }
+
+    fn show_a_hang(&self) -> bool {
+        self.0.is_some_and(|(looks, _)| looks >= HUNG_LOOKS)
+    }
+}
 
 pub(crate) struct Outbox {
     now: Now,
@@ -30,8 +51,11 @@ pub(crate) struct Outbox {
     held: Option<(Record, u64)>,
     unwritten: Unwritten,
     has_log_failed: bool,
-    /// While records wait for this node's disk: the looks that found none synced, and the last one.
-    unsynced_looks: Option<(u32, u64)>,
+    /// Since records have waited for this node's disk, and none was synced.
+    unsynced_looks: Looks,
+    /// The jobs that read history for clients, in any role, and the looks since one has ended.
+    clients_reads: usize,
+    unread_looks: Looks,
     /// Counts changes of role. Each job carries it.
     era: u64,
     role_era: u64,
@@ -53,7 +77,9 @@ impl Outbox {
             held: None,
             unwritten: Unwritten::default(),
             has_log_failed: false,
-            unsynced_looks: None,
+            unsynced_looks: Looks::default(),
+            clients_reads: 0,
+            unread_looks: Looks::default(),
             era: 0,
             role_era: 0,
             seat_era: 0,
@@ -137,7 +163,7 @@ impl Outbox {
 
     pub fn on_durable(&mut self, records: u64) {
         if self.durable < LogPosition(records) {
-            (self.durable, self.unsynced_looks) = (LogPosition(records), None);
+            (self.durable, self.unsynced_looks) = (LogPosition(records), Looks::default());
         }
         self.rules.on_durable(self.durable);
         self.unwritten.on_durable(self.durable);
@@ -177,22 +203,23 @@ impl Outbox {
         if self.held.as_ref().map(|it| it.1).is_some_and(|at_us| self.reached_or_wake(at_us)) {
             self.release_held();
         }
+        if self.clients_reads > 0 {
+            let next_us = self.unread_looks.take(self.now.mono_us);
+            self.wake_by(next_us);
+        }
         if self.is_done_writing() || !is_own_disk {
-            return self.unsynced_looks = None;
+            return self.unsynced_looks = Looks::default();
         }
-        let now_us = self.now_us();
-        let (looks, looked_us) = self.unsynced_looks.get_or_insert((0, now_us));
-        if *looked_us + HUNG_LOOK_US <= now_us {
-            (*looks, *looked_us) = (looks.saturating_add(1), now_us);
-        }
-        // The poll that finds it hung has passed the stages that were waiting.
-        let is_news = *looks == HUNG_LOOKS && *looked_us == now_us;
-        let next_us = if is_news { now_us + 1 } else { *looked_us + HUNG_LOOK_US };
+        let next_us = self.unsynced_looks.take(self.now.mono_us);
         self.wake_by(next_us);
     }
 
     pub fn has_disk_hung(&self) -> bool {
-        self.unsynced_looks.is_some_and(|(looks, _)| looks >= HUNG_LOOKS)
+        self.unsynced_looks.show_a_hang()
+    }
+
+    pub fn have_reads_hung(&self) -> bool {
+        self.unread_looks.show_a_hang()
     }
 
     /// What must happen with or without its record should wait no longer.
@@ -212,7 +239,17 @@ impl Outbox {
     }
 
     pub fn run(&mut self, task: Task) {
-        self.push(Effect::Run(Job(task, self.era)));
+        let job = Job(task, self.era);
+        self.clients_reads += usize::from(job.kind() == JobKind::ClientDisk);
+        self.push(Effect::Run(job));
+    }
+
+    /// For every job's result, also one that is outdated.
+    pub fn on_done(&mut self, Done(finished, _): &Done) {
+        if matches!(finished, Finished::Lookup { .. } | Finished::Verdicts { .. }) {
+            self.clients_reads = self.clients_reads.checked_sub(1).expect("a job ends once");
+            self.unread_looks = Looks::default();
+        }
     }
 
     pub fn outdate_jobs(&mut self) {

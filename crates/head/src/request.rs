@@ -315,4 +315,6 @@ pub enum Void {
     Overtaken,
     #[error("the group has changed its leader since the order was given")]
     NewLeader,
+    #[error("the node has restarted since the order was given")]
+    Restarted,
 }

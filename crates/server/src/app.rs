@@ -266,11 +266,11 @@ pub fn failed(failure: Failure, app: &App) -> Problem {
         | Failure::InDoubt
         | Failure::CloseInDoubt { .. }
         | Failure::Exposed
-        | Failure::Void(Void::Late | Void::NewLeader) => Problem::new(ErrorCode::NotReady, text),
+        | Failure::Void(Void::Late) => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_)
         | Failure::Amendment(_)
         | Failure::SnapshotTooOld { .. }
-        | Failure::Void(Void::Overtaken)
+        | Failure::Void(_)
         | Failure::HasLeft => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),
     }

@@ -72,6 +72,17 @@ impl World {
 
     /// The request takes `delay_us` to reach the member.
     pub fn ask_by(&mut self, node: usize, request: Request, delay_us: u64) -> Option<Ticket> {
+        self.ask_as_of(node, request, self.now_us(), delay_us)
+    }
+
+    /// The same for an order that was given at that earlier time.
+    pub fn ask_as_of(
+        &mut self,
+        node: usize,
+        request: Request,
+        given_us: u64,
+        delay_us: u64,
+    ) -> Option<Ticket> {
         self.nodes[node].process.as_ref()?;
         self.tickets += 1;
         let signed_before = self.signed_by(node);
@@ -90,7 +101,7 @@ impl World {
         if request != Request::Status {
             trace!(self, "client: ticket {ticket} to node {node}: {request:?}");
         }
-        let given_us = self.nodes[node].clock(self.now_us()).mono_us;
+        let given_us = self.nodes[node].clock(given_us).mono_us;
         let event = match request.is_order() {
             true => Event::Order { ticket, order: Order::given_at(given_us, request) },
             false => Event::Request { ticket, request },

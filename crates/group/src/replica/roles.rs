@@ -188,6 +188,9 @@ impl Replica {
     }
 
     pub(super) fn hand_over_if_better(&mut self) {
+        if self.member.have_reads_hung() && !mutant("lead-with-hung-reads") {
+            self.handover.on_hung_reads(self.now.mono_us);
+        }
         let (trouble, paths, now_us) = (self.trouble(), self.paths(), self.now.mono_us);
         let trouble = trouble.filter(|&it| !self.stays_despite(it));
         let leader = self.mates.leader().map(|(_, seat)| seat);

@@ -20,6 +20,7 @@ use crate::intake::IntakeStage;
 use crate::ledger::Tip;
 use crate::links::Links;
 use crate::message::Message;
+use crate::orders::Orders;
 use crate::reads::Reads;
 use crate::request::{Request, Ticket};
 use crate::sync::{Held, Mate, Target, call_link};
@@ -119,7 +120,7 @@ impl Member {
     pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
         let summary = Summary { pending: Default::default(), chosen: None, ..summary };
         let keeper = Keeper::new(Config { has_tower: false, ..config }, summary, now);
-        Self { keeper, role: Role::Follower(Follower::default()), orders: Default::default() }
+        Self { keeper, role: Role::Follower(Follower::default()), orders: Orders::new(now.mono_us) }
     }
 
     /// Runs the rest of its node's `log`, which must all be committed. Once that is done, it begins
@@ -316,6 +317,11 @@ impl Member {
             stall_blocks_left: self.keeper.countdown.blocks_left(ledger, out.now_us()),
             close_hold: self.report().close_hold(),
         }
+    }
+
+    /// Clients' questions wait for its history, which has long answered none.
+    pub fn have_reads_hung(&self) -> bool {
+        self.keeper.out.have_reads_hung()
     }
 
     /// For each of this leader's linked peers: how long messages wait on their way to it, and from it.

@@ -69,16 +69,31 @@ fn every_node_answers_although_the_leader_cannot_read_its_history() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: look-ups wait for a leader whose reads hang")]
-fn a_follower_answers_although_its_leaders_reads_hang() {
-    let (mut world, payment, saved) = old_group().unwrap();
-    let (leader, [follower, _]) = roles(&world);
-    world.nodes[leader].has_hung_history = true;
-    let mut look_up = || world.reply_to(follower, Request::Lookup { id: payment.id() }).unwrap();
-    assert!(
-        (0..5).any(|_| look_up() == Some(Reply::Lookup(saved))),
-        "known issue: look-ups wait for a leader whose reads hang"
-    );
+fn every_node_answers_although_an_idle_leaders_reads_hang() {
+    fn script(is_resent: bool) -> Verdict {
+        let (mut world, payment, saved) = old_group()?;
+        let (leader, [follower, _]) = roles(&world);
+        world.nodes[leader].has_hung_history = true;
+        let is_told = |world: &mut World, node| -> Verdict<bool> {
+            let look_up = Request::Lookup { id: payment.id() };
+            Ok(match is_resent {
+                true => world.answer_to(node, &payment)? == saved,
+                false => world.reply_to(node, look_up)? == Some(Reply::Lookup(saved)),
+            })
+        };
+        assert!((0..5).any(|_| is_told(&mut world, follower) == Ok(true)));
+        // It must not pass for sound again while its reads still hang.
+        world.run_us(60_000_000)?;
+        for node in world.machines(GROUP) {
+            assert!(is_told(&mut world, node)?);
+        }
+        let group = world.status_of(follower)?.group.expect("it is in a group");
+        let troubles = Vec::from_iter(group.nodes.iter().filter_map(|it| it.trouble));
+        assert_eq!((group.has_slack, troubles), (false, vec![NodeTrouble::SlowDisk]));
+        Ok(())
+    }
+    assert_script_catches("lead-with-hung-reads", || script(false));
+    assert_script_catches("lead-with-hung-reads", || script(true));
 }
 
 #[test]

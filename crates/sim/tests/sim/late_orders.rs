@@ -75,6 +75,26 @@ fn an_election_brings_no_overtaken_order_back() {
 }
 
 #[test]
+fn nor_does_a_restart_but_it_voids_no_close() {
+    assert_script_catches("obey-an-order-from-before-the-start", || {
+        let (mut world, _, _, approve) = amending_with_no_deposit()?;
+        let given_us = world.now_us();
+        world.run_us(1_000)?;
+        assert_eq!(world.reply_to(0, TAKE_BACK)?, Some(Reply::Accepted));
+        world.crash(0, false);
+        world.start(0)?;
+        world.run_blocks(4)?;
+        for (order, reply) in
+            [(approve, void(Void::Restarted)), (Request::Close, Some(Reply::Accepted))]
+        {
+            let held = world.ask_as_of(0, order, given_us, 0).unwrap();
+            assert_eq!(world.await_reply(0, held)?, reply);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn an_order_whose_caller_has_left_goes_no_further() {
     fn script(order: Request) -> Verdict {
         let (mut world, leader, [one, other], _) = amending_with_no_deposit()?;
