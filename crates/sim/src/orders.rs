@@ -94,7 +94,9 @@ impl World {
             mate.run == 1 && mate.process.is_some() && !mate.paused && mate.listed == this.listed
         };
         let has_heard = match this.listed {
-            Some(all) => all.iter().all(is_well) && all.iter().any(has_held),
+            Some(all) => {
+                all.iter().all(is_well) && all.iter().any(has_held) && !self.is_unseated(node)
+            }
             None => has_held(&node),
         };
         let may_be_behind = self.heads[this.head].data_losses > 0 || this.is_replaced;

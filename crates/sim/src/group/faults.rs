@@ -91,6 +91,11 @@ impl World {
         self.start(new)
     }
 
+    /// It takes another node's place, and has yet to join. So it has heard nobody.
+    pub(crate) fn is_unseated(&self, node: usize) -> bool {
+        self.group_of(node).and_then(|it| it.replacing).is_some_and(|(_, new)| new == node)
+    }
+
     /// In each block, the operator tells a node of the one that is being replaced.
     pub(crate) fn tend_replacement(&mut self, node: usize) {
         self.note_leader(node);
