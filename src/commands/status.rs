@@ -113,7 +113,7 @@ fn condition(node: &NodeStatus) -> String {
         Situation::Joining | Situation::Leaving | Situation::Left => {
             format!("{}. {}", situation.title().to_lowercase(), node.meaning())
         }
-        Situation::Slow | Situation::SlowAndStalled | Situation::Refusing => {
+        Situation::Slow | Situation::Refusing => {
             format!("{}. {}", situation.title().to_uppercase(), node.meaning())
         }
         Situation::Stopped => "STOPPED: nothing is saved".into(),

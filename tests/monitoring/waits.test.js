@@ -117,6 +117,7 @@ test("brief stalls do not flip the pages, and a long one still counts down", asy
           const { condition, summary } = await read(me, "status");
           stalls += condition === "stalled";
           assert.deepEqual([summary.situation, summary.countdown], ["slow", null]);
+          assert.equal(await isUp(me, "readyz"), true);
           assert.match(await textOf(page, "#verdict"), /^Slow: waiting for member 2\s+Payments/);
           assert.match(await textOf(all, "tbody"), /slow\s+member 2\s+[\d.]+ m?s\s+\d/);
         }

@@ -159,7 +159,7 @@ impl NodeStatus {
         let status = &self.member;
         let text = match self.situation() {
             Situation::Saving => "Every member is linked, and nothing is overdue.",
-            Situation::Slow | Situation::SlowAndStalled => return self.slowness_in_words(),
+            Situation::Slow => return self.slowness_in_words(),
             Situation::Refusing => {
                 "This member takes no transfers while its amendment is under way. Its clients must \
                  use another member."
@@ -201,6 +201,11 @@ impl NodeStatus {
         let delay = wait(delay_us as f64 / 1000.0);
         let cause = match members {
             [] => "No one member stands out, so the head may be overloaded.".to_owned(),
+            _ if members.contains(&status.member) && status.group.is_some() => {
+                "This member is late itself: check the disks and processors of all three nodes, and \
+                 the links between them."
+                    .to_owned()
+            }
             _ if members.contains(&status.member) => {
                 "This member is late itself: check its disk and its processors.".to_owned()
             }

@@ -9,10 +9,8 @@ use crate::{Condition, GroupStatus, Membership, NodeRole, Status};
 #[serde(rename_all = "snake_case")]
 pub enum Situation {
     Saving,
+    /// Also while its present delay is a brief stall, in which transfers are still taken.
     Slow,
-    /// The head is slow, and its present delay has become a stall, though a brief one so far.
-    #[serde(rename = "slow")]
-    SlowAndStalled,
     /// The head saves, but this member takes no transfers.
     Refusing,
     HeldUp,
@@ -38,7 +36,7 @@ impl Situation {
     }
 
     pub fn is_slow(self) -> bool {
-        matches!(self, Self::Slow | Self::SlowAndStalled)
+        self == Self::Slow
     }
 
     pub fn is_outsiders(self) -> bool {
@@ -57,7 +55,7 @@ impl Situation {
     pub fn title(self) -> &'static str {
         match self {
             Self::Saving => "Saving",
-            Self::Slow | Self::SlowAndStalled => "Slow",
+            Self::Slow => "Slow",
             Self::Refusing => "Refusing transfers",
             Self::HeldUp => "Held up",
             Self::OutOfReach => "A member is out of reach",
@@ -104,7 +102,7 @@ impl Status {
                 && self.unreachable.is_empty()
                 && self.obstacle.is_none() =>
             {
-                Situation::SlowAndStalled
+                Situation::Slow
             }
             _ if self.stall_ms >= 1000 => Situation::Stalled,
             _ if !self.unreachable.is_empty() => Situation::OutOfReach,

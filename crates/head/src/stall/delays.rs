@@ -80,7 +80,8 @@ impl Peer {
 
 #[derive(Default)]
 struct Blame {
-    by_member_us: [u64; MAX_MEMBERS],
+    /// Each delay's weight, times its length in milliseconds.
+    by_member: [u64; MAX_MEMBERS],
     weight_us: u64,
     /// Of each delay's length and weight.
     products: u128,
@@ -206,10 +207,10 @@ impl Delays {
         let weight_us: u64 = blame.clone().map(|it| it.weight_us).sum();
         let products: u128 = blame.clone().map(|it| it.products).sum();
         let delay_us = products.checked_div(weight_us.into())? as u64;
-        let of = |member| blame.clone().map(|it| it.by_member_us[member]).sum();
-        let by_member_us: Vec<u64> = (0..self.peers.len()).map(of).collect();
+        let of = |member| blame.clone().map(|it| it.by_member[member]).sum();
+        let by_member: Vec<u64> = (0..self.peers.len()).map(of).collect();
         let (first_ago_us, last_ago_us) = (now_us - self.began_us, now_us - self.risen_us);
-        Some(Slowness { members: foremost(&by_member_us), delay_us, first_ago_us, last_ago_us })
+        Some(Slowness { members: foremost(&by_member), delay_us, first_ago_us, last_ago_us })
     }
 
     fn count(&mut self, Delay { length_us, weight_us }: Delay, members: &[usize], now_us: u64) {
@@ -222,7 +223,9 @@ impl Delays {
         self.was_slow = self.is_slow(now_us) || level_us == SLOW_LEVEL_US;
         (self.level_us, self.risen_us) = (level_us, now_us);
         let blame = self.blame.current(now_us);
-        members.iter().for_each(|&member| blame.by_member_us[member] += weight_us);
+        // In a slow head even a hiccup counts, but it must not get a member named beside the cause.
+        let share = if mutant("blame-all-delays-alike") { 1 } else { length_us / 1000 };
+        members.iter().for_each(|&member| blame.by_member[member] += weight_us * share);
         blame.weight_us += weight_us;
         blame.products += u128::from(length_us) * u128::from(weight_us);
     }
@@ -252,4 +255,36 @@ impl Delays {
 fn foremost(by_member: &[u64]) -> Vec<usize> {
     let highest = by_member.iter().copied().max().unwrap_or(0);
     (0..by_member.len()).filter(|&member| by_member[member] > highest / 2).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_mutants::with_mutant;
+
+    use super::*;
+
+    /// Every two seconds a round waits 1.5 s for member 2, and then this member wakes 120 ms late.
+    fn named() -> Option<Vec<usize>> {
+        let mut delays = Delays::new(0, 3);
+        for round in 1..=10 {
+            let now_us = round * 2_000_000;
+            (1..3).for_each(|peer| delays.on_pong(peer, 100, now_us));
+            delays.on_sealed(round, now_us);
+            delays.look(Look { now_us, awaited: 1 << 2, ..Look::default() });
+            delays.on_saved(round, now_us + 1_500_000);
+            delays.look(Look { now_us: now_us + 1_500_000, ..Look::default() });
+            delays.look(Look {
+                now_us: now_us + 1_800_000,
+                overslept_us: 120_000,
+                ..Look::default()
+            });
+        }
+        delays.slowness(22_000_000).map(|it| it.members)
+    }
+
+    #[test]
+    fn a_member_with_hiccups_is_not_named_beside_one_that_stops() {
+        assert_eq!(named(), Some(vec![2]));
+        assert_eq!(with_mutant("blame-all-delays-alike", named), Some(Some(vec![0, 2])));
+    }
 }
