@@ -245,11 +245,17 @@ impl World {
             let (Some(one), Some(other)) = (&self.firms[a].process, &self.firms[b].process) else {
                 continue;
             };
-            let is_early = one.seat.edition() != other.seat.edition();
-            let may_join = a == super::JOINER
-                && one.seat.is_of_first_life()
-                && other.known.edition() == one.seat.edition()
-                && one.seat.member_of(&self.firms[b].keys.head.public()).is_some();
+            let is_early = one.seat.hash() != other.seat.hash();
+            let card = |firm: usize, seat: &Manifest| {
+                Some(
+                    seat.members[seat.member_funded_by(&self.firms[firm].keys.funds.public())?]
+                        .keys,
+                )
+            };
+            let may_join = is_early
+                && card(a, &other.seat).is_none()
+                && other.known.hash() == one.seat.hash()
+                && card(b, &one.seat) == card(b, &other.seat);
             if (is_early && !may_join) || one.links.values().any(|&it| it == b) {
                 continue;
             }

@@ -67,6 +67,8 @@ impl Clients {
             let coin = self.coins.swap_remove(dice.index(self.coins.len()));
             let payee =
                 if dice.percent(75) { dice.one_of(members) } else { dice.index(self.owners.len()) };
+            // A firm that is to join must own nothing yet.
+            let payee = if payee + 1 == world.firms.len() { members[0] } else { payee };
             self.begin(coin, Some(payee).filter(|_| dice.percent(99)));
         }
     }

@@ -66,15 +66,18 @@ impl Story {
 
     /// Whether the ledger took it into its queue.
     pub(super) fn offer_as(&mut self, firm: usize, operation: Operation) -> bool {
-        let (ledger, key) = (&mut self.world.ledger, &self.world.firms[firm].keys.head);
-        let transfer = testkit::funded(ledger, key, self.manifest.terms.dispute_fee, operation);
+        let (ledger, payer) = (&mut self.world.ledger, testkit::key("liar", 0));
+        let closer = matches!(operation, Operation::Close { .. })
+            .then_some(&self.world.firms[firm].keys.funds);
+        let body = testkit::funded_body(ledger, &payer, self.manifest.terms.dispute_fee, operation);
+        let transfer = body.sign([&payer].into_iter().chain(closer));
         ledger.offer(transfer).is_ok()
     }
 
     /// With any certificate that the ledger takes, also one of an earlier life.
     pub(super) fn close_stale(&mut self, firm: usize) {
         let stale = self.world.dice.pick(self.world.certificates.values()).map(|it| (**it).clone());
-        let (head, by) = (self.manifest.life(), self.world.firms[firm].keys.head.public());
+        let (head, by) = (self.manifest.life(), self.world.firms[firm].keys.funds.public());
         for certificate in [stale, None] {
             if self.on_ledger().phase == Phase::Open
                 && self.offer_as(firm, Operation::Close { head, by, certificate })
@@ -86,12 +89,9 @@ impl Story {
 
     /// It may be one that only a firm which fell silent has.
     pub(super) fn highest(&self) -> Certificate {
-        let own = self
-            .world
-            .certificates
-            .values()
-            .rfind(|it| it.header.edition() <= self.manifest.edition());
-        Certificate::clone(own.expect("the head has opened"))
+        Certificate::clone(
+            self.world.certificates.values().next_back().expect("the head has opened"),
+        )
     }
 
     /// Over any link, as a stayer could pass it on.

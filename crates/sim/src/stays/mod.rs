@@ -1,8 +1,9 @@
 //! A head of lone nodes that goes on without some members, for up to three stays.
 //!
 //! Firms vanish, fall silent with a certificate that nobody else has, or are left out while they run.
-//! Stayers lie, crash and lose their disks, and the ledger rolls back.
+//! Stayers lie, crash and lose their disks, the ledger rolls back, and amendments come in between.
 
+mod amending;
 mod clients;
 mod faults;
 mod judge;
@@ -13,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
 use headwater_format::{
-    Address, Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadOnLedger, HeaderRef,
-    Manifest, Operation, Phase, Stayers, Terms,
+    Address, Certificate, Changing, Deposit, DepositId, Entry, EntryId, Hash, HeadOnLedger,
+    HeaderRef, Manifest, Operation, Phase, Stayers, Terms,
 };
 use headwater_head::{Event, Halt, Notice, Reply, Request, StayOrder, Ticket};
 use headwater_ledger::Config;
-use headwater_ledger::testkit::{self, LEDGER_ID, TestHead, address};
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead, TestMember, address};
 use headwater_store::{FakeDisk, StoreConfig};
 
 use self::clients::{COIN, Clients, Coin};
@@ -69,9 +70,11 @@ struct Story {
     world: World,
     clients: Clients,
     paths: Paths,
-    /// The first of the newest life that is final, and the firms in it.
+    /// That of the highest certificate, or of a later life that is final, and the firms in it.
     manifest: Manifest,
     members: Vec<usize>,
+    proposed: Option<Manifest>,
+    has_called_joiner: bool,
     /// Nobody starts these firms again.
     away: BTreeSet<usize>,
     is_paying: bool,
@@ -97,7 +100,8 @@ impl Story {
         let mut ledger = testkit::ledger(Config { block_ms: BLOCK_US / 1000, ..Config::default() });
         let Plan { stall_limit_blocks, checkpoint_transfers, history_bytes, .. } = plan;
         let terms = Terms { stall_limit_blocks, checkpoint_transfers, ..testkit::terms() };
-        let TestHead { manifest, members, .. } = TestHead::new(LEDGER_ID, 0, plan.firms, terms);
+        let TestHead { manifest, mut members, .. } = TestHead::new(LEDGER_ID, 0, plan.firms, terms);
+        members.push(TestMember::new(plan.firms, 0));
         let mut firms = Vec::new();
         for (number, keys) in (0..).zip(&members) {
             let (mut firm, tower_key) =
@@ -124,6 +128,8 @@ impl Story {
             paths,
             manifest,
             members,
+            proposed: None,
+            has_called_joiner: false,
             away,
             is_paying,
             orders,
@@ -141,12 +147,20 @@ impl Story {
         self.open()?;
         for _ in 0..self.world.dice.one_of(&[1, 1, 2, 3]) {
             self.pay_for_a_while()?;
+            match self.world.dice.index(6) {
+                0 => self.amend()?,
+                1 | 2 => self.begin_amending()?,
+                _ => {}
+            }
             if !self.lose_members()? {
                 return self.judge();
             }
             self.go_on()?;
         }
         self.pay_for_a_while()?;
+        if self.world.dice.percent(25) {
+            self.amend()?;
+        }
         if self.world.dice.percent(50) { self.betray() } else { self.end() }
     }
 
@@ -233,6 +247,7 @@ impl Story {
 
     fn order(&mut self, stayers: &[usize]) {
         self.orders = stayers.iter().map(|&it| (it, self.order_for(it, stayers))).collect();
+        self.accepted.clear();
     }
 
     fn vanish(&mut self, firm: usize) {
@@ -244,12 +259,13 @@ impl Story {
 
     /// Until the life has ended for good. Returns whether a stay has ended it.
     fn lose_members(&mut self) -> Verdict<bool> {
+        let is_amending = self.proposed.is_some() || self.highest().header.changing().is_some();
         let (mut stayers, mut gone) = (self.members.clone(), Vec::new());
         while 2 * (stayers.len() - 1) > self.members.len() && self.world.dice.percent(75) {
             gone.push(stayers.remove(self.world.dice.index(stayers.len())));
         }
         self.paths.reach_if(gone.is_empty(), "all were to stay");
-        if self.world.dice.percent(40) {
+        if !is_amending && self.world.dice.percent(40) {
             let owner = self.world.dice.one_of(&self.members);
             self.deposit(&[owner]);
             let pause_us = self.world.dice.within(0..=3 * FINALITY_BLOCKS * BLOCK_US);
@@ -258,7 +274,7 @@ impl Story {
         // Each of these still hears, and so may get a certificate that nobody else has.
         let lost = Vec::from_iter(gone.iter().copied().filter(|_| self.world.dice.percent(80)));
         self.world.dumb.extend(lost.iter().map(|&it| (it, false)));
-        let pause_us = self.world.dice.within(0..=10 * BLOCK_US);
+        let pause_us = self.world.dice.within(0..=if is_amending { 1 } else { 10 } * BLOCK_US);
         self.run_us(pause_us)?;
         lost.iter().for_each(|&it| self.vanish(it));
         let liar = self.world.dice.one_of(&self.members);
@@ -275,15 +291,23 @@ impl Story {
         let (fault_percent, is_harsh) = (dice.one_of(&[0, 5, 15]), dice.percent(40));
         let moments = [0, 0, 1, 2, dice.within(3..=MIN_WINDOW_BLOCKS), u64::MAX, u64::MAX];
         let (contest_at, show_at) = (dice.one_of(&moments), dice.one_of(&moments));
-        let mut must_stay = !is_harsh && contest_at > 2;
+        let mut must_stay = !is_harsh && contest_at > 2 && !is_amending;
         if dice.percent(8) {
             self.paths.reach("a stayer never signed");
             (_, must_stay) = (self.orders.remove(&dice.one_of(&stayers)), false);
         }
-        let (edition, mut overdue) = (self.manifest.edition(), 0);
-        for _ in 0..4 * PATIENCE_BLOCKS {
-            if self.manifest.edition() > edition || self.is_settled() {
-                let has_stayed = !self.is_settled() || self.manifest.edition() > edition;
+        let (life, mut overdue) = (self.manifest.life(), 0);
+        for block in 0..4 * PATIENCE_BLOCKS {
+            // With a joiner, they may be too few.
+            if is_amending && block > PATIENCE_BLOCKS && self.manifest.life() == life {
+                self.close_stale(liar);
+            }
+            let has_stayed = self.manifest.life() != life;
+            if has_stayed || self.is_settled() {
+                self.paths.reach_if(
+                    is_amending && !has_stayed,
+                    "an amendment was under way, and a stay failed",
+                );
                 require!(
                     Progress,
                     has_stayed || !must_stay,
@@ -322,6 +346,12 @@ impl Story {
             }
             let pause_us = self.world.dice.up_to(2 * BLOCK_US);
             self.run_us(pause_us)?;
+        }
+        for firm in members.into_iter().filter(|_| fault_percent > 0) {
+            // As its operator may, at any time.
+            if self.world.dice.percent(30) {
+                self.world.firms[firm].manifest = self.manifest.clone();
+            }
         }
         if let Some(firm) = self.away.first().copied().filter(|_| self.world.dice.percent(50)) {
             self.paths.reach("a lost firm came back");
@@ -382,9 +412,15 @@ impl Story {
             self.clients.begin_any(&self.members, &mut self.world);
         }
         let firm = self.world.dice.index(self.world.firms.len());
-        self.tend(firm);
+        if firm != self.joiner() || self.has_called_joiner {
+            self.tend(firm);
+        }
+        if self.world.dice.percent(10) {
+            self.approve(firm);
+        }
         self.world.run_us(TICK_US);
         self.check_votes()?;
+        self.follow_turn();
         self.follow_ledger()?;
         self.hear_nodes()?;
         self.clients.run((&self.manifest, &self.members), &mut self.world, &mut self.paths)
@@ -454,15 +490,22 @@ impl Story {
         };
         self.paths.reach_if(is_undone(&self.highest()), "a stay undid a certified round");
         let next = lives.manifest_after(ended);
-        self.paths.reach_if(next.edition() > 1, "a second stay was final");
+        self.paths.reach_if(next.stays().count() > 1, "a second stay was final");
         self.paths.reach_if(
             next.beginning().is_some_and(|it| it.refunds > 0),
             "a stay refunded a deposit",
         );
-        self.members.retain(|&it| {
-            next.member_funded_by(&self.world.firms[it].keys.funds.public()).is_some()
+        self.paths.reach(match ended.last.changing() {
+            Some(Changing::Retiring) => "a stay came while old keys were retiring",
+            Some(_) => "a stay cut an amendment short",
+            None => "a stay came with no amendment under way",
         });
-        (self.manifest, self.orders, self.accepted) = (next, BTreeMap::new(), BTreeSet::new());
+        let joiner = self.joiner();
+        if self.has_called_joiner && !next.includes(&self.world.firms[joiner].manifest) {
+            self.vanish(joiner);
+        }
+        self.take_manifest(next);
+        self.order(&[]);
         Ok(())
     }
 
@@ -477,8 +520,9 @@ impl Story {
             match notice {
                 Notice::NextLife { first } => {
                     let begun = self.manifest.stays().find(|it| it.1.first_signed() == first);
-                    let funds = self.world.firms[firm].keys.funds.public();
-                    let is_in = begun.is_some_and(|it| it.0.member_funded_by(&funds).is_some());
+                    let is_in = begun.is_some_and(|it| {
+                        self.is_in(firm, it.0) || self.world.firms[firm].manifest.includes(it.0)
+                    });
                     require!(
                         P1,
                         is_in,

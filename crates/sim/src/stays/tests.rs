@@ -9,7 +9,7 @@ use super::*;
 
 const STAYERS: [usize; 2] = [0, 1];
 const LOST: usize = 2;
-const OUTSIDER: usize = 3;
+const OUTSIDER: usize = 4;
 
 fn needs(rule: &'static str, script: fn() -> Verdict) {
     script().expect("the script passes with the rule");
@@ -145,7 +145,7 @@ fn no_stay_goes_on_without_what_was_saved_though_every_contest_fails() {
         story.pay(3)?;
         story.vanish(LOST);
         story.world.sole_guard = Some(LOST);
-        let (head, by) = (story.manifest.life(), story.world.firms[LOST].keys.head.public());
+        let (head, by) = (story.manifest.life(), story.world.firms[LOST].keys.funds.public());
         story.offer_as(LOST, Operation::Close { head, by, certificate: None });
         story.order(&STAYERS);
         story.run_until("the window to end", |it| it.blocks_left() == Some(0))?;
