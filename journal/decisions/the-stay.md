@@ -92,7 +92,7 @@ After each step the honest firm has exactly what H gives it, and each of its cla
 | Option | Cost |
 |---|---|
 | The running member turns, as at an amendment | Readers, the history writer, uploads and every cache go by round numbers, and all would have to let go of the undone rounds at one moment. Every flag of a close would need a way back. |
-| **It logs the new life and stops. The next start takes the undone rounds out, before anything reads** | A restart, after a window in which the head has stood still anyway. |
+| **It logs the new life and stops. The next start takes the undone rounds out, before anything reads** | A restart, after a window in which the head has stood still anyway. The node does that by itself, as in an upgrade. |
 
 Rule 21 is then one function, `store::next_life::begin`, and rule 20 mostly follows from making a new member. The store knows that it has begun a life by its best certificate's edition, so a backup, or a crash at any step, needs no case of its own.
 The index's files are cut by copying, as nothing could make their kept balances again.
@@ -112,9 +112,13 @@ The index's files are cut by copying, as nothing could make their kept balances 
 
 `sweep 0 --count 1000 --stays` runs real lone members, stores, watchtowers' memories and guards against the real ledger, in heads of 2 to 5 firms, for up to three stays.
 Firms vanish, hide a certificate, close with a stale one, contest in the last block, or never sign. Stayers crash, also within a start, and get empty disks or backups of earlier lives. The ledger rolls back.
+Amendments change the terms, replace a head key or bring a firm in: before a stay, after one, or cut short by one at any step.
 At the end each answer, each snapshot that was shown, and each owner's money must fit the one chain of rounds that leads to the settlement. `crates/sim/src/stays/tests.rs` has a story and a mutant for each rule.
 
-It has one asset, no lists, offers, links or amendments, and no history limit but in one story.
+It has one asset, one page, no lists, offers, links, floods or leavers, and no history limit but in one story.
+
+`tests/processes/stays.rs` takes real nodes and watchtowers through a stay that the test signs, then through a lost disk, and then has the watchtowers alone contest.
+Tried by hand there: a node and `exit` of 0.9.0 show the head closed, with 0 blocks left, while the stayers save.
 
 ## What is built
 
@@ -124,7 +128,49 @@ It has one asset, no lists, offers, links or amendments, and no history limit bu
 | 11, 13, 15 | `format`: `Header::end_derived`, `Manifest::takes`. `state`: `stay.rs`, `book/members.rs`, `pages.rs`. `head`: `member/lives.rs`, `intake/logged/orphans.rs` | Built, but for `crates/model` |
 | 12 | `format`: `Manifest::has_undone` | The check of certificates and receipts. No reader drops its cached rounds |
 | 16 to 19 | `head`: `member/lives.rs`, `staying.rs`, `staying/votes.rs`. `guard`: `staying.rs` | Built for a lone node, behind `Request::Stay`, which no route sends |
-| 20, 21 | `store`: `next_life.rs`, `history/undone.rs`. `guard`: `Guard::follow` | Built for a lone node |
+| 20, 21 | `store`: `next_life.rs`, `history/undone.rs`. `guard`: `Guard::follow`. `node`: `Driver::must_start_again`. `tower`: `Views::following_stays` | Built for a lone node, its early guard and its watchtower |
 | 22 | `head`: `staying/pages.rs`, `jobs/earlier_pages.rs`. `guard`: `fanout.rs` | Built from the data folder. Untried with an object store |
 | 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. Members and guards call `enter`, and no reader does |
 | 14, 23 | | Not built |
+
+## What is left
+
+Whatever is not named above still asks the ledger for the head's id, and so sees it closed for ever. The pieces below share few files. Only the last needs the others.
+
+| Piece | Rules | Where | What to know |
+|---|---|---|---|
+| Groups | 23 | `group`: `content.rs`, `bounds.rs`, `replica/`, `handshake.rs` in `node`. `head`: `is_lone` in `member/lives.rs` | A group refuses the order and never follows. Its images leave out `life` and `staying`, and its followers take none of the three new records. So a lone node that has stayed cannot become a group. |
+| A member that is left out | | `head`: `member/events.rs`, `recovery.rs`, `ledger/view.rs`. `node`: `payout.rs`. `api`: status | It stays `closing` for ever, and refuses transfers. It needs `paid_out`, its payout's file, its archive's end and `unknown` for open transfers. Its guard pays pages, but never from the reserve. |
+| The rest of the node | 20 to 22 | `node`: `waiting_member.rs`, `amending.rs`, `key_reuse.rs`, `upgrading.rs`, `saved_note.rs`, `stages.rs`, `history/joining.rs`, `history/offsite/`. `store`: `history/aside.rs`. `server`: `routes/funding.rs`, `routes/balances.rs` | Each asks for the first life, or is untried. Object stores and volumes are untried: the cut assumes that no undone round was uploaded. `fill_from_aside` and the bucket start with the settings' manifest, under which an undone round still verifies: give them the log's life first. |
+| Exits and money | 9, 24 | `tower`: `exit.rs`. `claim`. `src/commands/`: `deposit`, `withdraw`, `claim`, `close`, `exit` | `exit` shows the first life's amount, and would wait for ever. It must follow only lives that have its key. `ledger-net`'s `settled_header` knows no lives. |
+| Wallets | 12, 14, 24, 25 | `wallet`: `verifier*`, `partner.rs`, `routes/statement.rs`. `book`: `engine/settlements.rs`, `tasks.rs`, `tokens.rs` | See below. `payee_left` must fail an order, with links signed ahead of it. |
+| Other readers | 12, 14, 24 | `reconcile`, `inquiry`, `bench`'s audit, `src/commands/`: `receipt`, `rekey` | Round H + 1 lists no debits, so statements need a line for the payout, and two payouts need two ids. |
+| Clients and checkers | 11 to 15 | `clients/`, `checker/`, `crates/model`, `docs/api.md`, `openapi.yaml` | They know neither manifests of version 3, nor rounds without parcels, nor the codes `payee_left` and `owner_left`. |
+| A new head | 26 to 28 | `book`, `wallet`, `src/commands/` | See below. It needs no stay. |
+| The command | 3, 18 | `server`, `src/commands/stay.rs`, status, the docs | `headwater stay --without 2` makes `Stayers::consent`, perhaps offline or ahead, and sends `Request::Stay`. Peers must be known to read `Message::Stay`. Then delete `wallet move`. |
+
+Known gaps in what is built:
+
+- A node that fetches round H + 1 from a peer, as after an old backup, does not learn which of its pending transfers were paid out. They wait for their inputs.
+- A node derives only its newest life's rounds. For earlier ones it needs a peer.
+- A node whose settings name a later life that the ledger never shows loads nothing, and does not say why.
+- A disk that cannot be written does not open while it has a life to begin. Its early guard still contests.
+- Nothing was measured: not the cut of a large index, the rebuilding of pages, or many heads that stay at once.
+
+### The plan for wallets
+
+A wallet goes by its book's owner.
+
+- **A stayer** sees a stall.
+- **For a paid-out member** the head has settled. It proves its book's end under H, since liars could forge a later record. Rule 15 keeps `failed` true if one stayer is honest.
+- **An outside owner** serves all up to H, and refuses new ids until its operator's file names M. Its ids cannot fail sooner, as another copy may go on and pay them.
+
+### The plan for a new head
+
+After a whole settlement, or to rejoin, a firm runs `wallet init --after-head ID`. The new book pays only orders that were created later. Older and undated ones get 410 `pruned`, and never `failed`.
+
+26. The firm's payout must be final, or the old head could pay a later order.
+27. The date is in the book, and binds every account.
+28. Accounts must be fresh, as first keys work again in a new head.
+
+Balances come back by `payout --csv`, a deposit to the owner's carrier address, and `pay --csv` from there. What 0.9.0's moves wrote must stay readable.

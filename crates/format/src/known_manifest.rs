@@ -112,6 +112,13 @@ impl KnownManifest {
         head.amended.as_ref().is_some_and(|amended| self.prove(&amended.manifest, in_force))
     }
 
+    /// As [`Self::on_view`], for one who asks for a later life's view only once that is final, and may
+    /// [enter](Self::enter) it.
+    pub fn follow(&mut self, view: &HeadView) -> bool {
+        let amended = view.head.as_ref().and_then(|it| it.amended.as_ref());
+        amended.is_some_and(|it| self.enter(&it.manifest)) | self.on_view(view)
+    }
+
     /// For a header whose certificate has passed under [`Self::newest`].
     pub fn on_certified(&mut self, header: &Header) -> bool {
         let edition = header.edition();

@@ -75,8 +75,7 @@ impl Guard {
     /// The owner chooses the life, by asking for its view. False for one that the guard has left.
     pub(crate) fn follow(&mut self, view: &HeadView) -> bool {
         let Some(head) = &view.head else { return self.known.in_force().is_of_first_life() };
-        head.amended.iter().for_each(|it| _ = self.known.enter(&it.manifest));
-        self.known.on_view(view);
+        self.known.follow(view);
         let life = self.known.in_force().life();
         if std::mem::replace(&mut self.life, life) != life && !mutant("picks-outlive-a-stay") {
             (self.disputes, self.funding, self.waits) = Default::default();

@@ -52,7 +52,7 @@ impl Staying {
         let pending = summary.pending.iter().filter(|_| summary.life.is_some());
         let transfers = pending.flat_map(|chunk| chunk.transfers()).filter_map(TransferView::parse);
         Self {
-            life: summary.life.as_ref().map_or(head, |it| it.manifest().life()),
+            life: summary.life_of(head),
             began: summary.life.clone(),
             facts: summary.staying.as_deref().and_then(|it| decode(it).ok()).unwrap_or_default(),
             logged_at: LogPosition::default(),

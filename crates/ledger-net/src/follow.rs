@@ -77,6 +77,7 @@ pub struct Views {
     query: ViewQuery,
     lookout: Lookout,
     lease_file: Option<LeaseFile>,
+    follows_stays: bool,
     /// Started by the first call that waits.
     polls: Option<Polls>,
     queries: watch::Sender<Option<ViewQuery>>,
@@ -94,6 +95,7 @@ impl Views {
             query: ViewQuery { head, fuel, events_after: u64::MAX, known_final: None },
             lookout: Lookout::new(least),
             lease_file: None,
+            follows_stays: false,
             polls: None,
             queries: watch::Sender::new(None),
         }
@@ -102,6 +104,11 @@ impl Views {
     /// For a follower that needs a lease.
     pub fn with_lease_file(self, file: LeaseFile) -> Self {
         Self { lease_file: Some(file), ..self }
+    }
+
+    /// It goes on to each later life that is final, whoever has stayed. That is safe for one who only guards.
+    pub fn following_stays(self) -> Self {
+        Self { follows_stays: true, ..self }
     }
 
     /// Its answers are from the same ledger, and no older than the last view.
@@ -144,9 +151,11 @@ impl Views {
             if self.lookout.is_finality_broken() && !was_broken {
                 tracing::error!("the main ledger erased a final block");
             }
+            let later = sighting.view.later_life().filter(|_| self.follows_stays && taken.is_ok());
+            later.iter().for_each(|it| self.query.head = it.life());
             let known_final = self.lookout.known_final();
             self.queries.send_replace(Some(ViewQuery { known_final, ..self.query.clone() }));
-            if taken.is_ok() {
+            if taken.is_ok() && later.is_none() {
                 return sighting.view;
             }
         }

@@ -354,6 +354,7 @@ async fn start(
                 tokio::select! { _ = stop => {}, () = upgrade => {} }
             })
             .await?;
+        let successor = successor.or_else(|| driver.must_start_again().then(Image::own));
 
         info!("stopping");
         // In an upgrade all nodes stop at once, so none could take over, or help to answer.

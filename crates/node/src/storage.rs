@@ -35,9 +35,11 @@ pub fn open(
     let (mut log, db, mut summary) = open_store(config, manifest.head_id()).context("`data`")?;
     headwater_head::note_undecodable(&mut summary);
     if let Some(certificate) = kit_certificate.filter(|kit| kit.outranks(summary.best.as_deref())) {
-        match manifest.with_hash(certificate.header.manifest_hash()) {
+        let life = summary.life_of(manifest.head_id());
+        match manifest.with_hash(certificate.header.manifest_hash()).filter(|it| it.life() == life)
+        {
             Some(_) => summary.best = Some(Arc::new(certificate)),
-            // The member takes it once its log or the ledger shows that manifest.
+            // The member takes it once its log or the ledger shows that manifest, and its log that life.
             None => _ = inputs.blocking_send(Event::FoundOnDisk(Arc::new(certificate)).into()),
         }
     }

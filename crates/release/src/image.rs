@@ -49,6 +49,12 @@ impl Image {
         Self { path, memory: None, may_run_file: true, legacy: None }
     }
 
+    /// The program that is running, whatever has become of its file.
+    pub fn own() -> Self {
+        let memory = File::open("/proc/self/exe").ok().map(Arc::new);
+        Self { memory, ..Self::of_file(std::env::args_os().next().unwrap_or_default().into()) }
+    }
+
     /// If this process runs a file in a data folder, has `take_over` run the same bytes from
     /// memory. It fails only if they are damaged.
     pub fn leave_data_disk(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, Manifest};
+use headwater_format::{Certificate, HeadId, LifeId, Manifest};
 use headwater_mutants::mutant;
 
 use crate::{Database, Log, Record, Summary};
@@ -31,6 +31,10 @@ impl NextLife {
 }
 
 impl Summary {
+    pub fn life_of(&self, head: HeadId) -> LifeId {
+        self.life.as_ref().map_or(head, |it| it.manifest().life())
+    }
+
     /// The life that the log names, while none of its certificates is there.
     fn life_to_begin(&self) -> Option<&Arc<NextLife>> {
         self.life.as_ref().filter(|it| self.best_edition() < it.first.header.edition())

@@ -44,7 +44,7 @@ pub async fn guard_alone(
     best: watch::Receiver<Best>,
 ) {
     let manifest = Manifest::clone(&known.get());
-    let mut views = Views::new(ledger, &manifest, fuel_key.public());
+    let mut views = Views::new(ledger, &manifest, fuel_key.public()).following_stays();
     let guard = Guard::new(manifest, fuel_key, None);
     keep_guard(&mut views, guard, best, &Leaving::default(), |view, _, _| {
         known.on_view(view);

@@ -24,6 +24,6 @@ impl KnownManifest {
     }
 
     pub(crate) fn on_view(&self, view: &HeadView) {
-        self.0.send_if_modified(|known| known.on_view(view));
+        self.0.send_if_modified(|known| known.follow(view));
     }
 }

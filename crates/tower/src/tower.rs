@@ -57,7 +57,7 @@ impl Tower {
     /// certificate to guard, no write to it.
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, release, listen, tls, token } = config;
-        let views = Views::new(&ledger, &manifest, fuel_key.public());
+        let views = Views::new(&ledger, &manifest, fuel_key.public()).following_stays();
         let fuel = fuel_key.public();
         let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), move || fuel);
         let folder = Folder::lock(&data)?;

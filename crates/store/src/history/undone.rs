@@ -7,6 +7,7 @@ use super::block::Place;
 use super::ending::UNSAVED_SUFFIX;
 use super::run::Run;
 use super::{PartName, Posting};
+use crate::files::ignore_missing;
 use crate::{Database, if_sound};
 
 const POSTINGS_AT_ONCE: usize = 1 << 16;
@@ -36,12 +37,14 @@ impl Database {
                     self.publish_part(part, "headwater-draft-ended-index", postings)
                 })?;
         }
-        history.disk.sync_directory()?;
+        // The folder comes with its first file.
+        let sync = || ignore_missing(history.disk.sync_directory());
+        sync()?;
         for part in undone {
             history.disk.rename(&part.to_string(), &part.with(UNSAVED_SUFFIX))?;
         }
         history.change_unproven(|rounds| rounds.remove(last + 1..u64::MAX))?;
-        history.disk.sync_directory()
+        sync()
     }
 
     /// It is copied, as nothing could make its kept balances again. None if all of it is undone.

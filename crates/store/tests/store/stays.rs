@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use headwater_format::*;
 use headwater_mutants::with_mutant;
-use headwater_store::{Cursor, FakeDisk, Movement, NextLife, Party, Record, Summary, open};
+use headwater_store::{
+    Cursor, FakeDisk, Movement, NextLife, Party, RealDisk, Record, Summary, open,
+};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::*;
@@ -157,4 +159,15 @@ fn a_disk_that_has_lost_data_still_owes_the_ledger_a_header_in_the_next_life() {
     };
     story();
     assert_eq!(with_mutant("a-stay-ends-the-loss", story), None);
+}
+
+#[test]
+fn a_new_folder_begins_a_life_though_it_has_no_history() {
+    let (folder, life) =
+        (tempfile::tempdir().unwrap(), life_after(&MANIFEST, Head::of_version_3().state.header()));
+    let start = || {
+        open(Arc::new(RealDisk::open(folder.path()).unwrap()), MANIFEST.head_id(), TINY).unwrap()
+    };
+    start().0.append(&[Record::NextLife(life.clone().into())]).unwrap();
+    assert_eq!(start().2.best, Some(life.first));
 }
