@@ -67,6 +67,7 @@ It ran real processes against the cases that the search leaves out. Four lost mo
 
 Two other fixes for the first case were weighed. A watchtower could vouch for nothing once it sees a close, but a group does not wait for its watchtower. A follower could tell its leader, but the leader may save while that word is on its way.
 The chosen one makes a hurried window longer: with blocks of 20 s and no second `mine`, it ends 26 blocks after the lease, and not one.
+The 3 s were at first kept as a lease. A rollback just after the run's beginning then found the window held at 27, so they now hold only the last block.
 
 **A group's fuel** holds, by argument. Its three nodes can pay three contests in each of the first three stages, which with a close is 10 of 12 fees. When a stage begins, all three pick at once, and the queue keeps the highest.
 So each promise needs one fee of its stage, and has it. Later picks in the last stage can take the fee for `Settle`, which anyone can pay.

@@ -24,37 +24,39 @@ pub(crate) fn lease_ms(block_ms: u64) -> u64 {
 /// Times are of the boot clock.
 pub(crate) struct Leases {
     end_us: Mutex<HashMap<HeadId, u64>>,
+    /// When guards will have seen that a window's run has begun.
+    noticed_us: Mutex<HashMap<HeadId, u64>>,
     /// Of those that an earlier process may have given, to any head.
     inherited_end_us: u64,
 }
 
 impl Leases {
     pub fn new(inherited_ms: u64) -> Self {
-        Self { end_us: Mutex::default(), inherited_end_us: mono_us() + inherited_ms * 1000 }
+        let (end_us, noticed_us) = Default::default();
+        Self { end_us, noticed_us, inherited_end_us: mono_us() + inherited_ms * 1000 }
     }
 
     /// For a view that shows the head open. A member that has seen a close never holds again.
     pub fn give(&self, head: HeadId, block_ms: u64) {
-        self.extend(head, lease_ms(block_ms));
+        let mut all = self.end_us.lock();
+        let end_us = all.entry(head).or_default();
+        *end_us = (mono_us() + lease_ms(block_ms) * 1000).max(*end_us);
     }
 
     /// For a window whose run has just begun. It is never longer than `mine` waits.
     pub fn give_time_to_contest(&self, head: HeadId, block_ms: u64) {
-        self.extend(head, NOTICE_BLOCKS * pace_ms(block_ms).min(pace_ms(BY_HAND_BLOCK_MS)));
-    }
-
-    fn extend(&self, head: HeadId, ms: u64) {
-        let mut all = self.end_us.lock();
-        let end_us = all.entry(head).or_default();
-        *end_us = (mono_us() + ms * 1000).max(*end_us);
+        let ms = NOTICE_BLOCKS * pace_ms(block_ms).min(pace_ms(BY_HAND_BLOCK_MS));
+        self.noticed_us.lock().insert(head, mono_us() + ms * 1000);
     }
 
     pub fn longest(&self) -> Duration {
         self.until(self.end_us.lock().values().max())
     }
 
-    pub fn left(&self, head: HeadId) -> Duration {
-        self.until(self.end_us.lock().get(&head))
+    /// How long the head's window must still be held.
+    pub fn wait(&self, (head, blocks_left): (HeadId, u64)) -> Duration {
+        let noticed_us = self.noticed_us.lock().get(&head).copied().filter(|_| blocks_left == 1);
+        self.until(self.end_us.lock().get(&head).max(noticed_us.as_ref()))
     }
 
     fn until(&self, end_us: Option<&u64>) -> Duration {

@@ -240,10 +240,8 @@ impl Service {
                 let mut records = Vec::new();
                 while blocks > 0 {
                     let stops = |&(_, left): &(_, u64)| Held::stops_at(left, ledger.rules());
-                    let waits = ledger
-                        .running_windows()
-                        .filter(stops)
-                        .map(|(head, _)| self.leases.left(head));
+                    let waits =
+                        ledger.running_windows().filter(stops).map(|it| self.leases.wait(it));
                     match waits.filter(|wait| *wait <= longest_wait).max() {
                         Some(wait) if !wait.is_zero() => return Ok((wait, records)),
                         _ => records.extend(self.mine_one(ledger)),
@@ -275,8 +273,8 @@ impl Service {
 
     /// Comes before any block is made. Returns a record if that is a change.
     fn hold_windows(&self, ledger: &mut Ledger) -> Option<Record> {
-        let heads = ledger.running_windows().map(|(head, _)| head);
-        let heads: BTreeSet<_> = heads.filter(|&head| !self.leases.left(head).is_zero()).collect();
+        let heads = ledger.running_windows().filter(|&it| !self.leases.wait(it).is_zero());
+        let heads: BTreeSet<_> = heads.map(|(head, _)| head).collect();
         ledger.hold_windows(Held::These(heads.clone())).then_some(Record::WindowsHeld(heads))
     }
 

@@ -414,6 +414,16 @@ async fn a_run_that_is_mined_at_once_leaves_guards_time_to_contest() {
 }
 
 #[tokio::test]
+async fn that_time_holds_no_window_that_a_rollback_takes_back_before_its_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (head, _) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS).await;
+    ledger.admin.mine(testkit::terms().window_blocks - 20).await.unwrap();
+    ledger.admin.roll_back(Rollback::new(10, Erased::Drop)).await.unwrap();
+    assert_eq!(ledger.blocks_left_after(0, head).await, Some(20));
+}
+
+#[tokio::test]
 async fn no_window_waits_for_a_view_of_another_head_or_of_the_close() {
     let folder = tempfile::tempdir().unwrap();
     let ledger = start(options(&folder)).await;
