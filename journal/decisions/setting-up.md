@@ -12,9 +12,9 @@ A model tester played a new firm with release 0.9.0. A group with TLS, a watchto
 | `configure` makes three certificates, the watchtower's key and token, account keys and callers' tokens, and all the files | About 12, with the checks of the edited files, and all five edits |
 | `card new` makes the head key and fuel key | 2 |
 | `wallet serve --first` makes the journal | 2 |
-| The faucet takes several addresses | 1 |
+| [`ledger pay --fuel`](paying-on-the-main-ledger.md) pays the node and the watchtower together | 1 |
 
-The same firm now runs after 12 commands, 6 of which start its processes. The offline deposit still takes 3 more, so the like figure for 32 is 15.
+The same firm now runs after 12 commands, 6 of which start its processes. The offline deposit still takes 3 more, so the like figure for 32 is 15. The tester got fuel from the faucet; paying it with an offline key adds 2.
 A lone node with a watchtower and a wallet takes 9, and 12 with a look at the status, a deposit and a first payment. `tests/processes/joining/manual.rs` reads both lists from the manual, counts them and runs them.
 
 ## Options that were turned down

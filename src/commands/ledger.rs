@@ -17,7 +17,7 @@ use control::{Control, erased};
 
 mod control;
 
-/// Run the simulated main ledger, or read or control a running one.
+/// Run the simulated main ledger, or read, pay on or control a running one.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {

@@ -18,6 +18,7 @@ mod exit;
 mod group;
 mod keygen;
 mod ledger;
+mod ledger_payment;
 mod listed;
 mod manifest;
 mod moving;

@@ -11,6 +11,7 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::ledger_payment::mark_of_id;
 use super::rekey::is_body_of;
 use crate::output::Output;
 
@@ -20,7 +21,7 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 #[serde(deny_unknown_fields)]
 pub struct Prepared {
     version: u8,
-    /// No signature covers these two: they only guide the sender.
+    /// No signature covers these two: they only guide the sender. A payment's head is all zeros.
     pub head: HeadId,
     pub from: Address,
     pub transfers: Vec<Transfer>,
@@ -30,9 +31,12 @@ pub struct Prepared {
     /// For a `Rekey`: how many came before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rekeys: Option<u32>,
-    /// For a revocation, which is the last transfer.
+    /// For a payment, or a revocation, which is the last transfer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ledger: Option<LedgerId>,
+    /// For a payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
     /// For a deposit of another asset than the coin: it has the code and the decimals.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Manifest>,
@@ -54,6 +58,12 @@ pub enum Purpose<'a> {
         entry: Entry,
         transfer: &'a Transfer,
     },
+    /// On the main ledger. Its mark vouches for the ledger and the id.
+    Payment {
+        ledger: LedgerId,
+        id: &'a str,
+        transfer: &'a Transfer,
+    },
 }
 
 /// Of the key in the file's `from`.
@@ -73,8 +83,14 @@ impl Prepared {
             former_tags: Vec::new(),
             rekeys: None,
             ledger: None,
+            id: None,
             manifest: None,
         }
+    }
+
+    pub fn paying((ledger, from, id): (LedgerId, Address, &str), transfer: Transfer) -> Self {
+        let plain = Self::new(HeadId::default(), from, vec![transfer]);
+        Self { ledger: Some(ledger), id: Some(id.into()), ..plain }
     }
 
     pub fn after_rekeys(self, rekeys: u32) -> Self {
@@ -127,6 +143,14 @@ impl Prepared {
         {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
+        // With no fee a head could take it, and another reference could pass for the mark of a move.
+        if let ([transfer], Some(ledger), Some(id)) = (&self.transfers[..], self.ledger, &self.id)
+            && transfer.payment_tag() == Some(mark_of_id(ledger, self.from, id).tag())
+            && transfer.body.fee > 0
+            && transfer.body.outputs.iter().rev().skip(1).all(|it| it.reference.is_empty())
+        {
+            return Ok(Purpose::Payment { ledger, id, transfer });
+        }
         let revocation = self.revocation();
         let others = &self.transfers[..self.transfers.len() - usize::from(revocation.is_some())];
         if let ([], Some(revocation)) = (others, revocation) {
@@ -140,7 +164,9 @@ impl Prepared {
         {
             return Ok(Purpose::Rekey { rekey, rekeys, link, transfer, revocation });
         }
-        bail!("the file is neither one deposit nor one change of key: prepare it again")
+        bail!(
+            "the file is neither one deposit nor one change of key, nor one payment: prepare it again"
+        )
     }
 
     pub fn revocation(&self) -> Option<Revocation<'_>> {

@@ -10,10 +10,10 @@ use tokio::time::Instant;
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
 use super::prepared::{Prepared, Purpose, Revocation};
 use super::revocation::{Half, Revoking};
-use super::{deposit, rekey};
+use super::{deposit, ledger_payment, rekey};
 use crate::output::Output;
 
-/// Send a deposit or a change of key that was signed offline, and wait for its outcome.
+/// Send a deposit, a payment on the main ledger or a change of key that was signed offline, and wait for its outcome.
 ///
 /// If it times out or is interrupted, run the same command again: a file takes effect only once.
 #[derive(clap::Args)]
@@ -109,6 +109,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 let order = (&prepared, entry, transfer);
                 deposit::send(order, (client, manifest), &ledger, deadline, out).await
             }))
+        }
+        (Purpose::Payment { ledger, id, transfer }, None) => {
+            let (order, client) = ((ledger, account, id), args.ledger.client()?);
+            super::block_on(ledger_payment::send(order, transfer, &client, timeout, out))
         }
         _ => bail!("{name} has no such half: leave out --only"),
     }

@@ -3,16 +3,16 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use headwater_files::{fingerprint, read_key};
-use headwater_format::{Address, Entry, PublicKey, Rekey, Venue, check_shape};
+use headwater_format::{Address, Body, Entry, PublicKey, Rekey, Unit, Venue, check_shape};
 use serde_json::json;
 
 use super::prepared::{Prepared, Purpose, Revocation, add_witness};
 use crate::output::Output;
 
-/// Show what a prepared deposit or change of key does, and sign it. Needs no network.
+/// Show what a prepared deposit, payment or change of key does, and sign it. Needs no network.
 #[derive(clap::Args)]
 pub struct Args {
-    /// What `deposit --prepare` or `rekey --prepare` wrote. It is changed in place.
+    /// What `deposit --prepare`, `ledger pay --prepare` or `rekey --prepare` wrote. It is changed in place.
     file: PathBuf,
     /// The secret key that signs.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
@@ -61,7 +61,22 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
     let revokes = |Revocation { ledger, .. }| {
         format!("on the main ledger {ledger}, let only its owner ever spend from {}", prepared.from)
     };
+    let fee_and_term = |body: &Body| {
+        let last = body.valid_until.map_or("for ever".into(), |at| format!("until block {at}"));
+        format!("pay a fee of {}; it can be sent {last}", body.fee)
+    };
     match prepared.purpose()? {
+        Purpose::Payment { ledger, id, transfer } => {
+            let mut text = format!("on the main ledger {ledger}, once for the id {id:?}\n");
+            let outputs = &transfer.body.outputs;
+            for same in outputs.chunk_by(|a, b| (a.address, a.asset) == (b.address, b.asset)) {
+                let sum: u128 = same.iter().map(|it| u128::from(it.amount)).sum();
+                let (amount, to) = (Unit::unnamed(same[0].asset).show(sum), same[0].address);
+                let verb = if to == prepared.from { "pay change of" } else { "pay" };
+                writeln!(text, "{verb} {amount} to {}", keys(to))?;
+            }
+            Ok((text + &fee_and_term(&transfer.body), Venue::MainLedger))
+        }
         Purpose::Revocation(revocation) => Ok((revokes(revocation), Venue::MainLedger)),
         Purpose::Rekey { rekey: Rekey { account, key, book }, link, revocation, .. } => {
             let mut text = format!("in the head {}, give {account}\n", fingerprint(prepared.head));
@@ -99,9 +114,7 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             }
             let (deadline, refund) = (deposit.deadline, keys(deposit.refund));
             writeln!(text, "if it is not taken by block {deadline}, refund it to {refund}")?;
-            let last = body.valid_until.map_or("for ever".into(), |at| format!("until block {at}"));
-            write!(text, "pay a fee of {}; it can be sent {last}", body.fee)?;
-            Ok((text, Venue::MainLedger))
+            Ok((text + &fee_and_term(body), Venue::MainLedger))
         }
     }
 }

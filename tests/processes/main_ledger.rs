@@ -1,5 +1,7 @@
 //! What commands believe of the main ledger, and what they pay it.
 
+mod payments;
+
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};

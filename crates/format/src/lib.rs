@@ -88,6 +88,7 @@ pub use receipt::*;
 pub use round::*;
 pub use snapshot_receipt::*;
 pub use stay::*;
+pub use tag::PaymentMark;
 pub use time::*;
 pub use time_word::*;
 pub use transfer::*;

@@ -235,6 +235,11 @@ impl LedgerClient {
     }
 
     /// None while the key in the address can spend.
+    /// The same for payments. It fails at a ledger that does not know their tags.
+    pub async fn tagged_payments(&self, from: &Address, tag: PublicKey) -> Answer<Vec<Transfer>> {
+        self.get(&format!("addresses/{from}/payments/{tag}")).await
+    }
+
     pub async fn revocation(&self, account: &Address) -> Answer<Option<Revocation>> {
         self.get(&format!("addresses/{account}/revocation")).await
     }

@@ -118,6 +118,8 @@ pub(crate) fn router(
         )
         .route("/v1/addresses/{address}/entries", get(entries_by_address))
         .route("/v1/addresses/{address}/deposits/{tag}", get(tagged_deposits))
+        // A route of its own, so that a client can tell a ledger that would take a payment twice.
+        .route("/v1/addresses/{address}/payments/{tag}", get(tagged_deposits))
         .route("/v1/addresses/{address}/revocation", get(revocation))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_BYTES))
         .layer(from_fn_with_state(app.service.clone(), crate::stamp::stamp))

@@ -35,6 +35,7 @@ pub enum Rules {
     V4,
     /// A deposit keeps its tag. But a bought block can bring a window's last blocks back again and again.
     V5,
+    /// Also takes only one payment under a tag.
     #[default]
     V6,
 }

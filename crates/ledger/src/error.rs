@@ -23,7 +23,7 @@ pub enum OfferError {
     InputInDispute,
     #[error("the queue is full; wait, or bid at least {least_fee}")]
     QueueFull { least_fee: u64 },
-    #[error("its id has been used since, by the deposit {by}")]
+    #[error("its id has been used since, by the transfer {by}")]
     TagUsed { by: DepositId },
 }
 

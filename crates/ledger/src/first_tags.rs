@@ -25,14 +25,16 @@ pub(crate) struct FirstTags {
 
 impl State {
     pub fn tag_of(&self, id: DepositId, transfer: &Transfer) -> Option<PublicKey> {
-        let (shown, FirstTags { included, offered, .. }) =
-            (transfer.deposit_tag()?, &self.first_tags);
+        let Some(shown) = transfer.deposit_tag() else {
+            return transfer.payment_tag().filter(|_| self.rules >= Rules::V6);
+        };
+        let FirstTags { included, offered, .. } = &self.first_tags;
         Some(*included.get(&id).or(offered.get(&id)).unwrap_or(&shown))
     }
 
     fn tag_to_keep(&self, id: DepositId, transfer: &Transfer) -> Option<PublicKey> {
-        self.tag_of(id, transfer)
-            .filter(|_| self.rules >= Rules::V5 && transfer.named_tag().is_none())
+        let is_only_a_witness = transfer.deposit_tag().is_some() && transfer.named_tag().is_none();
+        self.tag_of(id, transfer).filter(|_| self.rules >= Rules::V5 && is_only_a_witness)
     }
 
     pub fn note_included_tag(&mut self, id: DepositId, transfer: &Transfer) {

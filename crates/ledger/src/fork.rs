@@ -117,6 +117,9 @@ impl Ledger {
     pub(crate) fn requeue_orphans(&mut self) {
         let height = self.tip().height;
         for orphan in std::mem::take(&mut self.orphans) {
+            if self.repeats_payment(&orphan.verified) {
+                continue;
+            }
             let outcome = self.admit(orphan.verified.clone());
             if matches!(outcome, Err(OfferError::Invalid(_) | OfferError::Contract(_)))
                 && height < orphan.until_height
@@ -137,11 +140,17 @@ impl Ledger {
                     .diverted
                     .extend(old.transactions.iter().filter_map(|tx| self.drop_deposit(tx)));
             }
+            // A look-up by tag does not see this block yet.
+            let mut tags = Vec::new();
             for transfer in transfers {
                 let verify = |candidate| self.unverified(candidate).verify();
                 if block.tx_count() + self.config.background_tx < self.config.tx_per_block
                     && let Ok(verified) = Candidate::new(transfer.clone()).and_then(verify)
+                    && !self.repeats_payment(&verified)
+                    && let own = transfer.payment_tag().and_then(|_| self.tags_of(&verified).pop())
+                    && own.is_none_or(|it| !tags.contains(&it))
                 {
+                    tags.extend(own);
                     self.include_if_valid(&mut block, &verified.0);
                 }
             }

@@ -1,9 +1,10 @@
-//! Finds deposits by their tags, so that none is made twice under one id.
+//! Finds deposits and payments by their tags, so that none is made twice under one id.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{Address, DepositId, Operation, PublicKey, Transfer, TransferId};
+use headwater_mutants::mutant;
 
 use crate::archive::{Key, Retired};
 use crate::state::DepositRecord;
@@ -12,12 +13,13 @@ use crate::{Block, DepositState, Included, Ledger, OfferError, Verified};
 /// A payer, and its tag.
 type Tag = (Address, PublicKey);
 
-/// Whether it is a deposit that the payer has signed, and that would be refunded to it or to its owner.
+/// Whether the payer has signed it. A deposit must also be refunded to it or to its owner.
 fn is_from(transfer: &Transfer, from: Address) -> bool {
     let (refunds, operation) =
         ([from, Address::owner_only(from.owner)], transfer.body.operation.as_deref());
     transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
-        && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
+        && operation
+            .is_none_or(|it| matches!(it, Operation::Deposit(it) if refunds.contains(&it.refund)))
 }
 
 fn tagged_in(
@@ -94,12 +96,10 @@ impl Ledger {
         found
     }
 
-    /// Those that [`Self::check_tag`] looks under. Empty unless it is a new deposit with a tag.
+    /// Those that [`Self::check_tag`] looks under. Empty unless it is a new transfer with a tag.
     pub fn tags_of(&self, verified: &Verified) -> Vec<Tag> {
         let (candidate, inputs) = (&verified.0, &verified.transfer().body.inputs);
-        let (Some(Operation::Deposit(terms)), Some(tag)) =
-            (candidate.operation(), self.state.tag_of(candidate.id, &candidate.transfer))
-        else {
+        let Some(tag) = self.state.tag_of(candidate.id, &candidate.transfer) else {
             return Vec::new();
         };
         let mut spent = inputs.iter().map(|id| self.state.entries.get(id));
@@ -107,30 +107,45 @@ impl Ledger {
         if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag))) {
             return Vec::new();
         }
-        candidate.former_tags.iter().copied().chain([(terms.refund, tag)]).collect()
+        let payer = match candidate.operation() {
+            Some(Operation::Deposit(terms)) => terms.refund,
+            _ => self.state.entries[&inputs[0]].entry.address,
+        };
+        candidate.former_tags.iter().copied().chain([(payer, tag)]).collect()
     }
 
-    /// Refuses a deposit that could be credited beside another of its payer's with the same tag,
+    /// Refuses a transfer that could take effect beside another of its payer's with the same tag,
     /// or beside one that its offer names by a former address and its tag. `old` must come from
     /// [`OldBlocks::possible_twins`].
     ///
-    /// It is for new offers only. A journal may have two such from before this rule, and a rollback
-    /// brings back only what has passed here.
+    /// For deposits it checks only new offers, as a journal may have two such from before this rule.
     pub fn check_tag(&self, verified: &Verified, old: &[Arc<Transfer>]) -> Result<(), OfferError> {
         let inputs = &verified.transfer().body.inputs;
         let excludes = |other: &Transfer| other.body.inputs.iter().any(|id| inputs.contains(id));
         let recent =
             self.tags_of(verified).into_iter().flat_map(|it| self.recent_tagged_deposits(it));
         let mut tagged = old.iter().cloned().chain(recent);
-        let twin = tagged.find(|other| !excludes(other) && self.may_be_credited(other));
+        let twin = tagged.find(|other| !excludes(other) && self.may_take_effect(other));
         twin.map_or(Ok(()), |twin| Err(OfferError::TagUsed { by: twin.id() }))
     }
 
-    fn may_be_credited(&self, deposit: &Transfer) -> bool {
+    /// For a payment that a rollback brings. The ledger may have forgotten it once, and have taken
+    /// another under its tag since.
+    pub(crate) fn repeats_payment(&self, verified: &Verified) -> bool {
+        let twins = || self.old_blocks().possible_twins(&self.tags_of(verified));
+        verified.transfer().payment_tag().is_some()
+            && self.check_tag(verified, &twins()).is_err()
+            && !mutant("rollback-repeats-payment")
+    }
+
+    fn may_take_effect(&self, transfer: &Transfer) -> bool {
         use DepositState::{Dropped, Recovered, Refunded};
-        match self.deposit(&deposit.id()).filter(|found| found.state != Dropped) {
+        if transfer.body.operation.is_none() && self.transfer_height(&transfer.id()).is_some() {
+            return true;
+        }
+        match self.deposit(&transfer.id()).filter(|found| found.state != Dropped) {
             Some(found) => !(found.is_final && matches!(found.state, Recovered | Refunded { .. })),
-            None => deposit.body.valid_until.is_none_or(|last| self.last_final().height < last),
+            None => transfer.body.valid_until.is_none_or(|last| self.last_final().height < last),
         }
     }
 }

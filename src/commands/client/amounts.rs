@@ -1,8 +1,8 @@
-//! Amounts, assets and references on the command line.
+//! Amounts, assets, payees and references on the command line.
 
 use anyhow::{Result, ensure};
-use headwater_format::Unit;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::{HeadAddress, Unit};
 use serde_json::{Value, json};
 
 use crate::arguments::WrongUsage;
@@ -41,6 +41,14 @@ impl AssetArg {
     ) -> Result<Unit> {
         self.among(&if self.is_given() { known.await.map_err(Into::into)? } else { Vec::new() })
     }
+}
+
+/// One argument, with commas between them.
+#[derive(Clone)]
+pub struct Addresses(pub Vec<HeadAddress>);
+
+pub fn addresses(text: &str) -> Result<Addresses> {
+    Ok(Addresses(text.split(',').map(str::parse).collect::<Result<_, _>>()?))
 }
 
 /// Checks what can be checked of an amount before its asset is known.

@@ -20,10 +20,10 @@ use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Setup, Verifier};
 use tokio::time::timeout;
 
-pub use amounts::{AssetArg, amount, amount_in, naming, reference};
+pub use amounts::{Addresses, AssetArg, addresses, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid, with_advice};
-pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside};
+pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside, payment_id};
 pub use stall::{naming_stalls, patiently, within};
 
 #[derive(clap::Args)]

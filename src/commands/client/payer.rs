@@ -43,7 +43,7 @@ pub struct PayerArgs {
     #[arg(long, value_name = "ADDRESS")]
     former: Vec<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
-    #[arg(long, value_parser = id)]
+    #[arg(long, value_parser = payment_id)]
     pub(super) id: Option<String>,
     /// Take up the like payment with no id that an earlier run left unfinished, however long ago.
     #[arg(long, conflicts_with = "id")]
@@ -109,7 +109,7 @@ pub fn journal_beside(key_file: &Path) -> Result<PathBuf> {
 }
 
 /// A script's unset variable would give all its payments one id, and only the first would be made.
-fn id(text: &str) -> Result<String, &'static str> {
+pub fn payment_id(text: &str) -> Result<String, &'static str> {
     if text.trim().is_empty() { Err("an id cannot be empty") } else { Ok(text.into()) }
 }
 

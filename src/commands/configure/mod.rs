@@ -219,15 +219,17 @@ impl Site {
         let before = manifest.at(manifest.edition().saturating_sub(1));
         let is_new = before.members.iter().all(|card| card.keys.fuel != fuel_key);
         let priced = if is_new { dearer(before, manifest) } else { manifest };
-        let entries = fuel_plan(&priced.terms);
-        let (fuel, fuel_address) = (entries.iter().sum::<u64>(), Address::owner_only(fuel_key));
-        let entries = Vec::from_iter(entries.iter().map(u64::to_string));
+        let fuel: u64 = fuel_plan(&priced.terms).iter().sum();
+        let fuel_address = Address::owner_only(fuel_key);
 
         let mut text = format!("configured member {member} of {fingerprint}\n\n");
         writeln!(text, "On the main ledger, send {fuel} for fees to each of these:")?;
         writeln!(text, "  node        {fuel_address}")?;
         tower.iter().try_for_each(|(_, address)| writeln!(text, "  watchtower  {address}"))?;
-        writeln!(text, "It is best sent as these entries: {}\n", entries.join(" "))?;
+        writeln!(
+            text,
+            "`headwater ledger pay ADDRESS,... --fuel` sends it in the entries that they need.\n"
+        )?;
         for (name, address) in accounts {
             writeln!(text, "The account {name} is paid at {address}\n")?;
         }
@@ -247,7 +249,7 @@ impl Site {
         let value = json!({
             "file": show(&nodes[0]), "files": Vec::from_iter(nodes.iter().map(show)),
             "member": member, "fingerprint": fingerprint,
-            "fuel_address": fuel_address, "fuel": fuel.to_string(), "fuel_entries": entries,
+            "fuel_address": fuel_address, "fuel": fuel.to_string(),
             "tower": tower, "wallet_files": Vec::from_iter(wallets.iter().map(show)),
             "head_addresses": accounts,
         });

@@ -22,11 +22,9 @@ use super::client::{
 };
 use super::prepared::Prepared;
 use crate::output::Output;
-use purse::{
-    Own, Purse, VALID_BLOCKS, check_same_order, describe, has_expired, lost_to_like_deposit,
-};
+use purse::{Own, Purse, check_same_order, describe, lost_to_like_deposit};
 
-pub use purse::bid;
+pub use purse::{VALID_BLOCKS, bid, has_expired};
 
 const DEADLINE_BLOCKS: u32 = 60;
 /// For a failure that shows nothing of earlier runs.

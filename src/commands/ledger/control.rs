@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::Settings;
 use crate::commands::client::{AssetArg, amount, amount_in, naming};
+use crate::commands::ledger_payment;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -35,11 +36,18 @@ pub(super) enum Control {
         #[command(flatten)]
         target: Target,
     },
-    /// Give addresses new money, as one entry for each amount.
+    /// Pay on the main ledger, once for each id, and wait until that is final.
+    ///
+    /// If it times out or is interrupted, run the same command again: that cannot pay twice.
+    Pay {
+        #[command(flatten)]
+        payment: Box<ledger_payment::Args>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Give an address new money, as one entry for each amount.
     Faucet {
-        /// One, or several with commas between. Each gets all the amounts.
-        #[arg(value_parser = addresses)]
-        addresses: Addresses,
+        address: HeadAddress,
         #[arg(required = true, value_parser = amount)]
         amounts: Vec<String>,
         #[command(flatten)]
@@ -104,13 +112,6 @@ pub(super) struct Admin {
     admin_token_file: PathBuf,
 }
 
-#[derive(Clone)]
-pub(super) struct Addresses(Vec<HeadAddress>);
-
-fn addresses(text: &str) -> anyhow::Result<Addresses> {
-    Ok(Addresses(text.split(',').map(str::parse).collect::<Result<_, _>>()?))
-}
-
 impl Target {
     fn client(&self) -> anyhow::Result<LedgerClient> {
         LedgerClient::new(&self.url, self.ca_file.as_deref())
@@ -153,14 +154,15 @@ impl Control {
                     format_args!("amount   {}\nentries  {}", unit.show(amount), entries.len()),
                 );
             }
-            Self::Faucet { addresses, amounts, asset, admin } => {
+            Self::Pay { payment, target } => {
+                ledger_payment::run(*payment, &target.client()?, out).await?;
+            }
+            Self::Faucet { address, amounts, asset, admin } => {
                 let unit = asset.look_up(admin.target.client()?.units()).await?;
-                let (asset, mut entries) = (unit.asset, Vec::new());
-                for address in addresses.0.into_iter().map(HeadAddress::plain) {
-                    for text in &amounts {
-                        entries.push(Entry { amount: amount_in(&unit, text)?, address, asset });
-                    }
-                }
+                let (address, asset) = (address.plain(), unit.asset);
+                let entry =
+                    |text: &String| Ok(Entry { amount: amount_in(&unit, text)?, address, asset });
+                let entries = amounts.iter().map(entry).collect::<anyhow::Result<Vec<_>>>()?;
                 let ids = admin.client()?.faucet(&entries).await?;
                 let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
                 out.result(&json!({ "entries": ids }), lines.join("\n"));

@@ -151,6 +151,9 @@ async fn twelve_commands_and_no_edits_set_up_a_firm_with_tls_a_watchtower_and_wa
     assert_eq!(group[manifest], lone[manifest]);
     group[..manifest].iter().for_each(|it| acme.take_step(it));
     lone[..manifest].iter().for_each(|it| bolt.take_step(it));
+    for firm in [&mut acme, &mut bolt] {
+        firm.take_step("headwater ledger faucet FUNDS_ADDRESS 5000000");
+    }
     acme.send("acme.json", &bolt);
     bolt.send("bolt.json", &acme);
     // These blocks come 100 times as fast as usual, and a slow machine must not close the head.

@@ -1,11 +1,13 @@
-//! What a look-up by tag reads.
+//! What a look-up by tag reads, and what a tag keeps out.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use headwater_format::Address;
-use headwater_ledger::{Archive, Erased, Ledger, Rollback, Rows, Shelf, testkit};
+use headwater_format::{Address, Hash, PaymentMark, Transfer};
+use headwater_ledger::{
+    Archive, Candidate, Erased, Ledger, OfferError, Rollback, Rows, Screened, Shelf, testkit,
+};
 
 use crate::world::World;
 
@@ -83,5 +85,67 @@ fn a_deposit_keeps_its_first_tag_in_a_fork_the_queue_and_the_archive() {
         let (retirement, rows) = world.ledger.plan_retirement();
         world.ledger.retire(retirement, Arc::new(Counting { rows, block_reads: 0.into() }));
         assert_eq!(counts(&world.ledger), [1, 0]);
+    }
+}
+
+/// Each spends another entry, under the same tag.
+fn marked_payment(world: &mut World) -> Transfer {
+    let mut body = world.payment(1).body;
+    body.outputs[0].reference = PaymentMark(Hash([7; 32])).reference();
+    body.sign([&world.payer])
+}
+
+/// As a server does.
+fn offer_checked(ledger: &mut Ledger, transfer: &Transfer) -> Result<(), OfferError> {
+    let Screened::New(unverified) = ledger.screen(Candidate::new(transfer.clone())?)? else {
+        return Ok(());
+    };
+    let verified = unverified.verify()?;
+    ledger.check_tag(&verified, &ledger.old_blocks().possible_twins(&ledger.tags_of(&verified)))?;
+    ledger.admit(verified).map(drop)
+}
+
+#[test]
+fn a_payment_bars_its_tag_from_the_queue_to_the_archive_and_only_for_its_payer() {
+    let mut world = World::new();
+    let [first, second] = [(); 2].map(|()| marked_payment(&mut world));
+    let used = Err(OfferError::TagUsed { by: first.id() });
+    offer_checked(&mut world.ledger, &first).unwrap();
+    for blocks in [0, 1, 30] {
+        world.mine(blocks);
+        assert_eq!(offer_checked(&mut world.ledger, &second), used);
+    }
+    let (retirement, rows) = world.ledger.plan_retirement();
+    world.ledger.retire(retirement, Arc::new(Counting { rows, block_reads: 0.into() }));
+    assert_eq!(offer_checked(&mut world.ledger, &second), used);
+    world.payer = testkit::key("stranger", 0);
+    let strangers = marked_payment(&mut world);
+    assert_eq!(offer_checked(&mut world.ledger, &strangers), Ok(()));
+}
+
+/// The first try is erased and forgotten, and a second is made. Whoever has kept the bytes then puts
+/// some of the two in a fork. Returns how many are paid.
+fn paid_after_fork(second_blocks: u64, depth: u64, in_fork: &[usize]) -> usize {
+    let mut world = World::new();
+    let tries = [(); 2].map(|()| marked_payment(&mut world));
+    offer_checked(&mut world.ledger, &tries[0]).unwrap();
+    world.mine(1);
+    world.ledger.roll_back(&Rollback::new(1, Erased::Drop)).unwrap();
+    offer_checked(&mut world.ledger, &tries[1]).unwrap();
+    world.mine(second_blocks);
+    let fork = vec![in_fork.iter().map(|it| tries[*it].clone()).collect()];
+    world.ledger.roll_back(&Rollback { fork, ..Rollback::new(depth, Erased::Requeue) }).unwrap();
+    world.mine(3);
+    tries.iter().filter(|it| world.is_included(it)).count()
+}
+
+#[test]
+fn no_fork_brings_a_payment_back_beside_another_with_its_tag() {
+    for (second_blocks, depth) in [(0, 1), (1, 1), (2, 1), (2, 2)] {
+        for in_fork in [&[0][..], &[0, 1], &[1, 0]] {
+            assert_eq!(paid_after_fork(second_blocks, depth, in_fork), 1);
+        }
+        let unchecked = || paid_after_fork(second_blocks, depth, &[0]);
+        assert_eq!(headwater_mutants::ignoring("rollback-repeats-payment", unchecked), 2);
     }
 }
