@@ -51,6 +51,7 @@ How one member gets every coin back, also when all heads close at once.
 - [What broke with 3,000 real processes](decisions/mass-exit.md)
 - [The ledger starts from a snapshot](decisions/the-ledgers-start.md)
 - [Threads on demand](decisions/threads-on-demand.md)
+- [Paying on the main ledger](decisions/paying-on-the-main-ledger.md)
 - [Revoking a key on the main ledger](decisions/revoking-a-key-on-the-ledger.md)
 
 ### The wait for a save
