@@ -73,7 +73,7 @@ pub struct Args {
 
 /// Where the next try comes from.
 enum Source<'a> {
-    Key(SecretKey),
+    Key(&'a SecretKey),
     Signed(&'a Transfer),
 }
 
@@ -88,7 +88,7 @@ pub async fn run(args: Args, ledger: &LedgerClient, out: Output) -> Result<()> {
         let Some((file, from)) = args.prepare.as_ref().zip(args.from) else {
             let key = read_key(args.key.as_ref().context("give --key")?)?;
             let order = args.order(Address::owner_only(key.public()), ledger).await?;
-            return pay(&order, Source::Key(key), ledger, out).await;
+            return pay(&order, Source::Key(&key), ledger, out).await;
         };
         let from = from.plain();
         ensure!(from == Address::owner_only(from.owner), "--from: give a key's own address");
@@ -261,7 +261,7 @@ async fn step(
         None => {}
     }
     let transfer = match source {
-        Source::Key(key) => order.draft(ledger, view, VALID_BLOCKS).await?.sign([key]),
+        Source::Key(key) => order.draft(ledger, view, VALID_BLOCKS).await?.sign([*key]),
         Source::Signed(transfer) => {
             old_fuel::require_no_head(ledger, order.from.owner).await?;
             Transfer::clone(transfer)
