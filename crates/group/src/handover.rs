@@ -288,8 +288,10 @@ impl Handover {
             self.trailing.get_or_insert((now_us, persisted));
         }
         let left_us = slow_disk_us.saturating_sub(self.lost_us).max(slow_write_us);
+        let paces =
+            if mutant("forgive-no-more-beside-a-slow-follower") { 0 } else { SLOW_DISK_PACES };
         if self.trailing.is_some_and(|(since_us, _)| out.is_due(since_us + left_us))
-            || self.sluggish.0 >= SLUGGISH_DISK_US
+            || self.sluggish.0 >= SLUGGISH_DISK_US + paces * pace_us
         {
             self.sluggish.0 = 0;
             self.slow = Some((NodeTrouble::SlowDisk, now_us + SLOW_MEMORY_US));

@@ -264,6 +264,7 @@ impl World {
         if let Reply::Read { snapshot, .. } | Reply::Lookup(Answer::Saved { snapshot }) = reply {
             self.on_saved(node, snapshot)?;
         }
+        self.check_overtaking(node, ticket, &reply)?;
         self.repeat_order_if_refused(node, ticket, &reply);
         self.judge(node, |history, truth| history.reply(ticket, reply, truth))
     }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use headwater_head::{Failure, Reply, Request, Ticket, Void};
+use headwater_head::{Failure, ORDER_LIFE_US, Reply, Request, Ticket, Void};
 
+use crate::history::Question;
 use crate::{Fault, Verdict, World};
 
 #[derive(Default)]
@@ -52,6 +53,25 @@ impl World {
     pub(crate) fn insist(&mut self, node: usize, order: Request) {
         let ticket = self.ask(node, order.clone());
         self.orders.open.extend(ticket.map(|it| (it, order)));
+    }
+
+    /// Operators give an overtaken order again, which would hide a member that voids one for no reason.
+    pub(crate) fn check_overtaking(&self, node: usize, ticket: Ticket, reply: &Reply) -> Verdict {
+        let asked = &self.heads[self.nodes[node].head].history.questions;
+        let is_overtaken = *reply == Reply::Failed(Failure::Void(Void::Overtaken));
+        let Some(own) = asked.get(&ticket).filter(|_| is_overtaken) else { return Ok(()) };
+        let is_rival = |it: &Question| {
+            let is_about_machines =
+                matches!(it.request, Request::HandOver | Request::Retire { .. });
+            it.request.is_order()
+                && it.request != own.request
+                && !(is_about_machines && own.request.is_close())
+                && self.nodes[it.node].member == self.nodes[node].member
+                // A slow link makes an order seem older than it is.
+                && it.sent_us + ORDER_LIFE_US > own.sent_us
+        };
+        require!(P5, asked.values().any(is_rival), "nothing has overtaken ticket {ticket}");
+        Ok(())
     }
 
     pub(crate) fn repeat_order_if_refused(&mut self, node: usize, ticket: Ticket, reply: &Reply) {

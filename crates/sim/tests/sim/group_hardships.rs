@@ -44,7 +44,7 @@ fn a_leader_whose_links_keep_breaking_hands_over() {
 #[test]
 fn a_leader_with_no_ledger_makes_way_for_slow_followers() {
     assert_script_catches("hand-over-in-half-a-second", || {
-        for sync_ms in [1_000, 1_400, 1_500] {
+        for sync_ms in [1_000, 1_400, 1_500, 1_800] {
             let (mut world, leader, followers) = grouped(setup())?;
             followers
                 .into_iter()
@@ -88,6 +88,26 @@ fn one_of_two_equally_slow_nodes_keeps_the_lead() {
             world.status_of(leader).map(|it| it.group.expect("it is one").term)
         };
         assert_eq!(term_after(40)?, term_after(240)?);
+        Ok(())
+    });
+}
+
+/// Each sync takes from half of that time to all of it, so either disk is often the slower one.
+#[test]
+fn so_does_one_of_two_whose_slow_syncs_vary() {
+    assert_script_catches("forgive-no-more-beside-a-slow-follower", || {
+        for sync_ms in [1_000, 1_800, 2_600] {
+            let (mut world, leader, followers) = grouped(setup())?;
+            for node in followers {
+                world.nodes[node].sync_us = Some(sync_ms * 1_000);
+            }
+            world.inject(Fault::LedgerCut { node: leader })?;
+            let mut term_after = |seconds| {
+                keep_busy(&mut world, leader, seconds)?;
+                world.status_of(leader).map(|it| it.group.expect("it is one").term)
+            };
+            assert_eq!(term_after(10)?, term_after(80)?, "{sync_ms} ms");
+        }
         Ok(())
     });
 }
