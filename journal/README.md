@@ -195,6 +195,7 @@ How the promises are checked, and what each check found.
 - [The promise checker in 0.5.0](decisions/promise-checker.md)
 - [Making the test run quick](decisions/quick-tests.md)
 - [A newcomer's first build](decisions/first-build.md)
+- [A short loop from an edit to a timing](decisions/a-short-loop.md), with the baseline of 0.9.0
 - [The units under a real systemd](decisions/systemd-units.md)
 - [An audit of what waits for a sync, and what a dispute waits for](decisions/audit-of-syncs-and-disputes.md)
 - [Can a peer use the holds on a close?](decisions/holds-on-a-close-audited.md)

@@ -275,8 +275,8 @@ def main() -> None:
         able = [(it, found) for it in args.variants if (found := programs[it.name, needs[load]])]
         # Each lap starts with another variant, as a run can leave the disk slow for the next.
         first = sum(run["load"] == load for run in runs) // max(1, len(able)) % max(1, len(able))
-        for variant, program in able[first:] + able[:first]:
-            runs.append(measure(load, variant, program, driver, args.seconds))
+        for variant, path in able[first:] + able[:first]:
+            runs.append(measure(load, variant, path, driver, args.seconds))
             print(f"{load} {variant.name}: {runs[-1]['took_s']:.0f} s", file=sys.stderr, flush=True)
             if args.record:
                 with args.record.open("a") as record:
