@@ -359,7 +359,7 @@ impl World {
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
-                        self.check_verdict(wallet, request, why)?
+                        self.check_verdict(wallet, request, why, report)?
                     }
                 }
             }
@@ -413,7 +413,13 @@ impl World {
         Ok(())
     }
 
-    fn check_verdict(&mut self, wallet: usize, request: &Request, why: Unpaid) -> Verdict {
+    fn check_verdict(
+        &mut self,
+        wallet: usize,
+        request: &Request,
+        why: Unpaid,
+        report: &Report,
+    ) -> Verdict {
         let (id, height) = (&request.id, self.heads().map(|it| it.header().ledger_height).max());
         let created_at_ms = self.invoices.all[id].created_at_ms;
         let (doubts, can_date) =
@@ -422,7 +428,7 @@ impl World {
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         let lacks_sweep = self.may_take_memo_for_timely(wallet, id);
         let lacks_tie = self.may_take_books_for_strangers(wallet, id)
-            || self.may_take_payment_for_firms(wallet, id);
+            || (!report.other_payments.is_empty() && self.may_take_payment_for_firms(wallet, id));
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];

@@ -406,7 +406,9 @@ fn an_ending_in_the_old_book_stands_against_a_thiefs_in_the_new_one() {
             Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled),
         )?;
         world.serve(1)?;
-        world.look(1, "rent")
+        let look = world.look(1, "rent")?;
+        assert_eq!(world.pay(1, "rent", MAIN)?, look);
+        Ok(look)
     };
     assert_needs("wallet-orders-books-by-adoption", Promise::W3, story, is_saved);
 }

@@ -46,7 +46,9 @@ fn a_payment_stands_although_its_book_had_adopted_through_a_thiefs() {
         world.adopt_as_thief(SIDE, "planter")?;
         world.link_as_thief(world.address(SIDE), old_book)?;
         world.serve(1)?;
-        world.look(1, "rent")
+        let look = world.look(1, "rent")?;
+        assert_eq!(world.pay(1, "rent", MAIN)?, look);
+        Ok(look)
     };
     assert_needs("wallet-misses-a-completion", Promise::W3, story, is_saved);
 }
