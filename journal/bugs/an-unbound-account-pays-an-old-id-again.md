@@ -32,3 +32,10 @@ The wait used to end after 10 s, which was harmless while it only led to a warni
 **Cost.** A wallet with several owners must first move the one whose account lacks its key. Within one head, the old book must be closed before `init --after`, and no longer after it.
 
 **Tests.** `keyless_moves.rs`: `init_makes_no_journal_until_an_account_has_its_key` and the five after it. The route with no room for a record has none.
+
+**Found afterwards** by a model tester, where this fix met others:
+
+| Route | Now |
+|---|---|
+| An account joined the file, and `init --after` was run again. It succeeded, as the folders were the same, and a command then paid that account's old id again. | The record of the first run has its accounts. |
+| `init` was killed, and release 0.9.0 then ran on the marked journal. The next `init` took that away, with its pending orders and readers. | A journal on which a wallet has run is kept, and opens. |

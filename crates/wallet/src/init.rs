@@ -222,7 +222,7 @@ impl Setup {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
         if has_old_ids {
-            repeats::note(&self.journal, folders, credited, outlook)?;
+            self.note_for_repeats(folders, credited, outlook)?;
             self.bind_or_discard().await?;
         }
         Ok(outlook)

@@ -8,6 +8,7 @@ use headwater_files::read_key;
 use headwater_format::{Address, Answer, Link, Output, SecretKey, TransferId, encode};
 use headwater_wallet::Time;
 use headwater_wallet::engine::{Note, Scope};
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -335,4 +336,45 @@ async fn an_account_that_replaces_another_in_the_same_head_pays_no_old_id_again(
     let again = format!("pay {} 100 --id invoice --key {} --own-member", firm.payee, key.display());
     _ = firm.run_in(0, &again);
     assert_eq!(firm.net.client(member(1)).unwrap().balance(&heir).await.unwrap().amount, 100);
+}
+
+#[tokio::test]
+async fn a_second_init_does_not_succeed_for_an_account_that_the_first_has_not_bound() {
+    let (firm, ..) = firm_that_has_paid(0).await;
+    let (mut config, mut narrow) = (firm.config_in(1), firm.config_in(1));
+    narrow["accounts"].as_object_mut().unwrap().remove("till");
+    let home = firm.home_with("next", &narrow);
+    let give = |config: &Value| {
+        std::fs::write(home.join("wallet.toml"), toml::to_string(config).unwrap()).unwrap()
+    };
+    run(&home, INIT);
+    give(&config);
+    assert_fails(&home, INIT, "`accounts.till`");
+    config["accounts"]["till"]["new"] = json!(true);
+    give(&config);
+    assert_eq!(run(&home, INIT)["made"], false);
+}
+
+#[tokio::test]
+async fn init_keeps_a_journal_that_an_older_wallet_has_used_since_it_was_killed() {
+    let (firm, ..) = firm_that_has_paid(0).await;
+    let killed = kill_init_before_its_adoption(&firm).await;
+    // Release 0.9.0 does not look for the mark.
+    let take = |home: &Path| {
+        std::fs::rename(killed.join("journal"), home.join("journal")).unwrap();
+        std::fs::rename(home.join("journal/unbound"), home.join("unbound")).unwrap();
+    };
+    let wallet = firm.serve("next", &firm.config_in(1), take).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    firm.net.member(NEXT).kill();
+    let mut order = firm.order("kept", 1);
+    (order["account"], order["created_at"]) = (json!("desk"), json!(Time::now()));
+    let is_pending = |it: &Value| it["status"] == "pending";
+    wallet.until(Method::POST, "/v1/payments?wait_ms=0", &order, is_pending).await;
+    let upgrade = |home: &Path| {
+        std::fs::rename(home.join("unbound"), home.join("journal/unbound")).unwrap();
+        assert_fails(home, INIT, "is left as it is");
+    };
+    wallet.crash_and(upgrade).await;
+    assert_eq!(wallet.status_when(|_| true).await["pending"], 1);
 }

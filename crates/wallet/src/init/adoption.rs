@@ -50,6 +50,15 @@ pub(super) fn mark_as_unbound(journal: &Path, is_unbound: bool) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn is_marked_as_unbound(journal: &Path) -> Result<bool> {
+    Ok(exists(&journal.join(UNBOUND_FILE))?)
+}
+
+/// Release 0.9.0 starts on a journal that is marked, which may then have orders and readers.
+fn is_unfinished(journal: &Path) -> Result<bool> {
+    Ok(is_marked_as_unbound(journal)? && !keys::has_run(journal)?)
+}
+
 impl Setup {
     /// For a journal that is marked as unbound.
     pub(super) async fn bind_or_discard(&self) -> Result<()> {
@@ -70,7 +79,7 @@ impl Setup {
     }
 
     pub(crate) fn discard_unbound_journal(&self) -> Result<()> {
-        if exists(&self.journal.join(UNBOUND_FILE))? {
+        if is_unfinished(&self.journal)? {
             Journal::unmake(&self.journal)?;
             readers::forget(&self.journal)?;
             adopter::write(&self.journal, None)?;
@@ -80,7 +89,7 @@ impl Setup {
 
     pub(crate) fn require_binding(&self) -> Result<()> {
         ensure!(
-            !exists(&self.journal.join(UNBOUND_FILE))?,
+            !is_unfinished(&self.journal)?,
             "the `wallet init` that began this journal did not finish: run it again"
         );
         Ok(())
