@@ -14,4 +14,6 @@ Only all of the old head's history could tell a new sub-account from an emptied 
 **The same kind.** A webhook's receiver counted as finished for everything, once it had had the account's own coin. If it was given `sub_accounts` or `all_assets` after the move, it got no `gap` for those. The journal now keeps what each receiver has had, by account, part and asset.
 A journal that 0.9.0 made keeps no such facts, so a webhook that is widened there gets one `gap`.
 
+A model tester then left an account with unread income out of the file for `init --after`, and put it back later. Neither its reader nor the webhook got a gap, as the journal listed only the accounts that it was made with. Any other now has one, unless it is marked `new`.
+
 **Tests.** `a_sub_account_that_a_command_has_emptied_has_a_gap`, and `a_webhook_that_is_widened_after_a_move_is_told_of_a_gap_unless_it_was_as_wide_before`.

@@ -32,6 +32,15 @@ The two objections are met like this:
 - **A caller may pay again.** A `stopped` report now names the payment in `other_payments`. Before, it hid it.
 - **Honest firms lose a true `saved`.** An order that is dated after the gap keeps it. An undated one gets the 410 that asks for its date, as every new order at that journal already does. Only an order that was open across the gap's end reads `stopped`. The table overstates those, as the simulator prunes history that is seconds old.
 
+A model tester then tried that cost on real processes, and found it larger:
+
+| Found | Outcome |
+|---|---|
+| At a member that is not `own`, a gap ends only at the first link that is shown, as earlier ones could be hidden. So that link's orders always read `stopped`, however long after the pruning they were made. A rerun of a file of payments on a new journal got that for every row. | Open, with `the_first_payment_after_a_gap_is_saved_at_any_member`. Reading every round up to that link would prove the true end, and needs paging. A fixed number of rounds would only move the edge. |
+| A restored wallet of a pair said `stopped` for good, while its partner said `saved`. It asked the partner only about ids whose text it lacked, and the very order used to confirm the rest. | It now also asks about each `stopped` id. |
+| With that, the list still gave 7 and 8 paid ids as `stopped` in two runs under faults, in the moment before the partner answered. | The list waits for that answer. Ending the page early instead would have had two partners, and a statement, take each other for stuck. |
+| The commands never named the other payment, so only a service's caller could see that its payee had the money. | They do. |
+
 We first let the very order confirm a payment of the last head, taking it that a gap in this head cannot precede one. Seed 300098161 then read `saved` for a copy there. A gap here can hide the adoption of older endings, so that exception is gone.
 The same sweep, of about 200,000 new seeds, found a needless `stopped` for a memo's payment (300013658), and an excuse that was too narrow (81014656).
 

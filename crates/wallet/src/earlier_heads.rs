@@ -67,6 +67,19 @@ impl EarlierHeads {
         Some((file.ino(), file.ctime(), file.ctime_nsec(), file.len()))
     }
 
+    /// An account that has joined the file since may have income in the head before that nobody has read.
+    pub(crate) fn note_if_late(&mut self, signer: &Signer, is_new: bool) {
+        let was_there = |it: &Address| {
+            self.accounts.contains(it) || self.due.iter().any(|due| due.account == *it)
+        };
+        if !(is_new
+            || self.accounts.is_empty()
+            || signer.formers.iter().chain([&signer.address]).any(was_there))
+        {
+            self.backlog.add_late(signer.address);
+        }
+    }
+
     /// A `since` names no head. If it is an earlier one's, a member could hide payments up to it here.
     pub(crate) fn drop_old_since(&self, signer: &mut Signer, is_new: bool) {
         let may_be_older =

@@ -12,6 +12,7 @@ use crate::failures::{Failures, Mark, NO_FAILURES};
 
 const MAX_MARKS: usize = 8;
 
+#[derive(Clone)]
 pub struct Reader {
     pub place: Place,
     /// The snapshot at which it began, or 0 if that is not known.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{Event, IdHash, Place, Standing};
+use headwater_book::{Ending, Event, IdHash, Place, Report, Standing, State, Unpaid};
 use headwater_client::api::{Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
@@ -243,18 +243,25 @@ async fn learn_sub_accounts(service: &Arc<ServiceState>) -> Option<()> {
     }
 }
 
+/// It may be an ending that the partner can confirm.
+pub fn is_stopped(report: &Report) -> bool {
+    matches!(report.state, State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. })
+}
+
 /// Gets the text of each id that the partner has ended, as the book has only its hash. That also
-/// confirms the ending, for which this wallet might otherwise need the order or its date.
+/// confirms the ending, for which this wallet might otherwise need a date, or could only say `stopped`.
 async fn learn_ids(service: &ServiceState) -> Option<()> {
     let (mut first, mut retry) = (Place::FIRST, Retry::new("the partner's list", PATIENCE));
+    service.unasked.send_replace(Some(first));
     loop {
         let page = service.core.inspect(move |wallet| wallet.list(first, MAX_LIMIT)).await?.ok()?;
-        let unnamed: Vec<_> =
-            page.iter().filter(|(_, id, _)| id.is_none()).map(|it| it.0).collect();
-        if let Some((oldest, newest)) = unnamed.first().zip(unnamed.last()) {
+        let unsure = page.iter().filter(|(_, id, report)| id.is_none() || is_stopped(report));
+        let unsure = Vec::from_iter(unsure.map(|it| it.0));
+        if let Some((oldest, newest)) = unsure.first().zip(unsure.last()) {
             let ids = service.partner()?.ended(oldest.snapshot..=newest.snapshot).await;
+            service.unasked.send_replace(ids.is_ok().then_some(first));
             let Some(mut ids) = retry.check(ids).await else { continue };
-            let wanted: BTreeSet<_> = unnamed.iter().map(|place| place.key).collect();
+            let wanted: BTreeSet<_> = unsure.iter().map(|place| place.key).collect();
             ids.retain(|it| it.id.as_ref().is_some_and(|id| wanted.contains(&IdHash::of(id))));
             let learn = move |wallet: &mut Wallet| {
                 let mut named = ids.iter().filter_map(|it| Some((it.id.as_ref()?, it)));
@@ -270,6 +277,7 @@ async fn learn_ids(service: &ServiceState) -> Option<()> {
             }
         }
         first = page.last().map_or(first, |(last, ..)| last.next());
+        service.unasked.send_replace(Some(first));
         if page.len() < MAX_LIMIT {
             sleep(INTERVAL).await;
         }

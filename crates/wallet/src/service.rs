@@ -51,7 +51,7 @@ impl Service {
         let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
         setup.require_mark().await?;
         setup.hold_feeds_of_new_keys()?;
-        let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
+        let mut earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
             path,
             journal: folder,
@@ -73,6 +73,7 @@ impl Service {
             signer.lacks_old_ids = !is_new && lacks_ids;
             has_old_ids |= earlier.settled_ms > 0 && !lacks_ids;
             earlier.drop_old_since(signer, is_new);
+            earlier.note_if_late(signer, is_new);
         }
         let account = |(name, signer): (&String, &Signer)| {
             let start = FeedStart::new(&folder, signer.address, feed_starts.get(name).copied());
@@ -174,6 +175,7 @@ impl Service {
                 room: room::new(),
                 started: tokio::time::Instant::now(),
                 term: 0.into(),
+                unasked: watch::Sender::new(None),
                 balances: Default::default(),
                 failures: Default::default(),
                 feed_lags: Default::default(),

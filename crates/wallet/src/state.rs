@@ -46,6 +46,8 @@ pub struct ServiceState {
     pub room: Pool,
     /// Rises past the partner's at each take-over. Of two that pay, the one with the lower gives way.
     pub term: AtomicU64,
+    /// The partner has yet to be asked about the ended ids from here on. None while it does not answer.
+    pub unasked: tokio::sync::watch::Sender<Option<headwater_book::Place>>,
     /// Each account's last balance, for when no member gives one.
     pub balances: Mutex<BTreeMap<Address, u128>>,
 }

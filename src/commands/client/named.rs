@@ -97,8 +97,19 @@ pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {
     }
 }
 
-/// It says "nothing was paid" only where the book shows that of every run with this id.
+/// It names whatever else has paid under the id, as its payee may have the money.
 pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
+    let others = reply.iter().flat_map(|it| &it.other_payments).map(ToString::to_string);
+    match (cause_of(id, reply, unit), Vec::from_iter(others).join(", ")) {
+        (cause, others) if others.is_empty() => cause,
+        (cause, others) => format!(
+            "{cause}. Before you pay again, see what you or a thief paid under this id: {others}"
+        ),
+    }
+}
+
+/// It says "nothing was paid" only where the book shows that of every run with this id.
+fn cause_of(id: &str, reply: &Reply, unit: &Unit) -> String {
     match reply.as_ref().map(|report| report.state) {
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))

@@ -93,11 +93,78 @@ async fn a_payment_behind_a_gap_is_saved_only_for_a_later_date() {
     );
     assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("--created-at"));
 
+    let thiefs = text(&stop["other_payments"][0]);
+    let stopped = pay(&firm, &liar, "rent", &format!("--created-at {}", Time(1))).unwrap_err();
+    assert!(stopped.contains(thiefs), "{stopped}");
+
     liar.tell(Lie::None);
     new.process.stop().await.unwrap();
     new.crash().await;
     assert_eq!(look(&new, "rent", None).await, "cancelled");
-    assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("nothing was paid"));
+    let cancelled = pay(&firm, &liar, "rent", "").unwrap_err();
+    assert!(cancelled.contains("nothing was paid") && cancelled.contains(thiefs), "{cancelled}");
+}
+
+/// What a new journal says of an order that was made after all that is gone, and has the first link since.
+async fn status_of_first_order_after_a_gap(is_own: bool) -> Value {
+    let (firm, liar) = firm_with_liar().await;
+    let firm = firm.started().await;
+    firm.pay("first", 1).await;
+    let first_kept = firm.net.send(0, 0, 1).await;
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    let since = Some(Time::now());
+    assert_eq!(send_dated(&firm, "wage", since).await["status"], "saved");
+    firm.process.stop().await.unwrap();
+
+    liar.tell(Lie::Pruned(first_kept));
+    let mut config = firm.config.clone();
+    config["members"].as_array_mut().unwrap().pop();
+    config["members"][0]["own"] = json!(is_own);
+    send_dated(&firm.serve("new", &config, init).await, "wage", since).await["status"].take()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the first payment after a gap reads stopped")]
+async fn the_first_payment_after_a_gap_is_saved_at_any_member() {
+    assert_eq!(status_of_first_order_after_a_gap(true).await, "saved");
+    let status = status_of_first_order_after_a_gap(false).await;
+    assert!(status != "stopped", "known issue: the first payment after a gap reads stopped");
+    assert_eq!(status, "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_partner_decides_an_id_that_has_read_stopped_behind_a_gap() {
+    let (firm, liar) = firm_with_liar().await;
+    let (firm, before) = (firm.started().await, Some(Time(1)));
+    firm.pay("first", 1).await;
+    firm.cancel("rent").await;
+    assert_eq!(firm.pay("rent", 7).await["status"], "cancelled");
+    let first_kept = firm.net.send(0, 0, 1).await;
+    link_as_thief(&firm, member(0), Note::Paid(IdHash::of("rent"))).await;
+    let wage = send_dated(&firm, "wage", before).await;
+
+    liar.tell(Lie::Pruned(first_kept));
+    let mut config = firm.config.clone();
+    config["members"].as_array_mut().unwrap().pop();
+    let standby = firm.serve("standby", &config, init).await;
+    for id in ["rent", "wage"] {
+        assert_eq!(send_dated(&standby, id, before).await["status"], "stopped");
+    }
+    config["partner"] = json!({ "url": *firm.url.lock().unwrap(), "token_file": "../token" });
+    firm.process.pause();
+    standby.restart_with(&config).await;
+    assert_eq!(look(&standby, "wage", None).await, "stopped");
+    // A reader of the list gets the id only once, and may come before the partner's answer.
+    let from = format!("/v1/payments?from={}", wage["snapshot"]);
+    let has_any = |it: &Value| it["payments"][0].is_object();
+    let (page, ()) =
+        tokio::join!(standby.until(Method::GET, &from, &Value::Null, has_any), async {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            firm.process.resume();
+        });
+    assert_eq!(page["payments"][0], wage);
+    assert_eq!(look(&standby, "wage", None).await, "saved");
+    assert_eq!(look(&standby, "rent", None).await, "stopped");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,9 +8,10 @@ use serde_json::{Value, json};
 
 use super::feeds::{Shop, listed};
 use super::firm::{Firm, Service, dead_url};
-use super::later_heads::firm_with_heads;
+use super::later_heads::{firm_with_heads, new_key};
 use super::moves::ended;
 use super::next_heads::{NEXT, firm_of_two_heads, settle};
+use super::unfinished_moves::firm_with_a_till;
 use crate::support::*;
 
 const INIT: &str = "wallet init --after ../first/journal";
@@ -509,4 +510,49 @@ async fn a_sub_account_that_a_command_has_spent_from_has_a_gap() {
 #[tokio::test]
 async fn a_sub_account_that_a_command_has_emptied_has_a_gap() {
     assert_eq!(first_page_of_unopened_sub_account(250).await["error"]["code"], "pruned");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_account_that_joins_the_file_after_init_has_a_gap_unless_it_is_new() {
+    let (mut firm, till) = firm_with_a_till(2, 0).await;
+    let shop = Shop::of(&mut firm).await;
+    let mut config = firm.config_in(1);
+    firm.config["accounts"].as_object_mut().unwrap().remove("till");
+    firm.restart_with(&firm.config).await;
+    settle(&firm).await;
+    stop_once_posted(&firm, &firm).await;
+    let next = firm.serve("next", &firm.config_in(1), |home| _ = run(home, INIT)).await;
+
+    let fresh = Address::owner_only(new_key(&firm, "fresh.key").public());
+    config["accounts"]["fresh"] = json!({ "key": "../fresh.key", "new": true });
+    next.restart_with(&config).await;
+    for (account, name) in [(till, "till"), (fresh, "fresh"), (firm.account, "desk")] {
+        let income = Output { reference: name.into(), ..Output::new(1, account) };
+        firm.net.pay(NEXT, income).await.unwrap();
+        shop.until(name).await;
+    }
+    let gaps = shop.posts().into_iter().filter(|it| it["type"] == "history.gone");
+    assert_eq!(Vec::from_iter(gaps.map(|it| it["data"]["account"].clone())), ["till"]);
+    let feed = async |name| {
+        next.call(Method::GET, &format!("/v1/incoming?account={name}"), &Value::Null).await
+    };
+    assert_eq!(feed("till").await["error"]["code"], "pruned");
+    assert!(feed("fresh").await["payments"].is_array());
+}
+
+#[tokio::test]
+async fn a_reader_that_stays_at_its_gap_has_a_lag() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    settle(&firm).await;
+    firm.stop_at_the_end().await;
+    let next = firm.serve("next", &config, |home| _ = run(home, INIT)).await;
+    next.status_when(|it| it["role"] == "paying").await;
+    let lags = || async {
+        let page = next.call(Method::GET, "/v1/incoming", &Value::Null).await;
+        assert_eq!(page["error"]["code"], "pruned");
+        let status = next.status_when(|_| true).await;
+        anyhow::ensure!(status["accounts"]["desk"]["feed_lag_ms"].as_u64() > Some(1000));
+        Ok(())
+    };
+    wait_for(None, lags).await.unwrap();
 }

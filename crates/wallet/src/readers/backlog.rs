@@ -22,6 +22,9 @@ pub struct Backlog {
     finished: BTreeSet<String>,
     /// Release 0.9.0 stored the sub-accounts that it knew to have had income. Nothing shows them all.
     _sub_accounts: BTreeMap<Address, BTreeSet<u32>>,
+    /// Those that joined the file after the journal was made, so that nothing has checked them.
+    #[borsh(skip)]
+    late: Vec<Address>,
 }
 
 impl Backlog {
@@ -33,6 +36,10 @@ impl Backlog {
 
     pub fn add(&mut self, account: Address) {
         self.accounts.push(account);
+    }
+
+    pub fn add_late(&mut self, account: Address) {
+        self.late.push(account);
     }
 
     pub fn remove(&mut self, account: Address) {
@@ -63,7 +70,7 @@ impl Backlog {
     pub fn has_receiver(&self, account: &Account, receiver: &str, kind: Kind) -> bool {
         let has_finished = match kind {
             // No journal is made while a known receiver lacks these.
-            (Part::Own, Some(Asset::COIN)) => {
+            (Part::Own, Some(Asset::COIN)) if !self.late.contains(&account.address) => {
                 self.finished.contains(&format!("{WEBHOOK}{receiver}"))
             }
             _ => {
@@ -74,7 +81,8 @@ impl Backlog {
     }
 
     fn has(&self, account: &Account) -> bool {
-        addresses(account).any(|it| self.accounts.contains(&it))
+        self.late.contains(&account.address)
+            || addresses(account).any(|it| self.accounts.contains(&it))
     }
 }
 

@@ -11,17 +11,21 @@ use headwater_http::problem::{Problem, Result};
 use headwater_store::{Cursor, Lens};
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
+use tokio::time::timeout;
 
 use super::{Caller, Routes, Shared, unreadable};
 use crate::cursors::Asked;
 use crate::ended::Reader;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
+use crate::partner::is_stopped;
 use crate::questions::api_error;
 use crate::readers;
 use crate::report::PaymentJson;
 
 /// How long a list waits for the book to be read to its end.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
+/// And for the partner's word on an id that reads `stopped`. That partner's list may wait for this one.
+const PARTNER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,21 +97,33 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     }
     let asked = Asked { lens, sub_accounts: false };
     let (from, has_had_all) = asked.take_off(query.from.as_deref().unwrap_or("0"))?;
-    let mut reader = Reader::read(from, head)?;
+    let reader = Reader::read(from, head)?;
     if !has_had_all {
         return Err(Asked::read_again(reader.start).into());
     }
     let is_read = service.read_book(READ_PATIENCE).await?;
-    let failures = service.failures.clone();
-    let look = service.inspect(move |wallet| -> Result<_> {
-        let mut failures = failures.lock();
-        failures.catch_up(wallet).map_err(unreadable)?;
-        reader.find_place(&failures, head)?;
-        let first = reader.place;
-        let found = wallet.list(first, limit).map_err(unreadable)?;
-        Ok((reader, found, wallet.list_sources(first), wallet.gap_in_list(first)))
-    });
-    let (mut reader, mut found, sources, gap) = look.await??;
+    let look = || {
+        let (failures, mut reader) = (service.failures.clone(), reader.clone());
+        service.inspect(move |wallet| -> Result<_> {
+            let mut failures = failures.lock();
+            failures.catch_up(wallet).map_err(unreadable)?;
+            reader.find_place(&failures, head)?;
+            let first = reader.place;
+            let found = wallet.list(first, limit).map_err(unreadable)?;
+            Ok((reader, found, wallet.list_sources(first), wallet.gap_in_list(first)))
+        })
+    };
+    let mut unasked = service.unasked.subscribe();
+    let first_unasked = *unasked.borrow();
+    let mut seen = look().await??;
+    // A reader gets each id only once, so the partner should first say if it knows better.
+    if let Some(&(last, ..)) = seen.1.iter().rfind(|it| is_stopped(&it.2))
+        && first_unasked.is_some_and(|it| it <= last)
+    {
+        _ = timeout(PARTNER_PATIENCE, unasked.wait_for(|it| it.is_none_or(|it| it > last))).await;
+        seen = look().await??;
+    }
+    let (mut reader, mut found, sources, gap) = seen;
     let is_listed = sources.is_some();
     if let Some(sources) = sources {
         reader = reader.meet(&sources, head)?;
@@ -175,8 +191,11 @@ async fn list_incoming(
     let gap = (wants_all && is_behind).then(|| feed.cursor(&places));
     let wait = if gap.is_some() { Duration::ZERO } else { wait };
     let page = feed.read(&mut places, limit, wait).await;
+    let has_passed_some =
+        page.iter().flat_map(|it| &it.payments).any(|it| places.may_have_had(&it.address, it.at));
     if is_firms {
-        service.feed_lags.note((account, token), (part, lens), page.as_ref().ok());
+        let given = page.as_ref().ok().filter(|_| gap.is_none() && !has_passed_some);
+        service.feed_lags.note((account, token), (part, lens), given);
     }
     let page = match page {
         Ok(page) => page,
@@ -191,7 +210,7 @@ async fn list_incoming(
         );
         return Err(ApiError::new(ErrorCode::Pruned, message).resuming_from(again).into());
     }
-    if page.payments.iter().any(|it| places.may_have_had(&it.address, it.at)) {
+    if has_passed_some {
         places.accept_strangers();
         let again = feed.cursor(&places);
         let message = format!(
