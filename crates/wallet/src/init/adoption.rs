@@ -51,7 +51,7 @@ pub(super) fn mark_as_unbound(journal: &Path, is_unbound: bool) -> Result<()> {
 }
 
 pub(super) fn is_marked_as_unbound(journal: &Path) -> Result<bool> {
-    Ok(exists(&journal.join(UNBOUND_FILE))?)
+    exists(&journal.join(UNBOUND_FILE))
 }
 
 /// Release 0.9.0 starts on a journal that is marked, which may then have orders and readers.
