@@ -115,6 +115,7 @@ Firms vanish, hide a certificate, close with a stale one, contest in the last bl
 Amendments change the terms, replace a head key or bring a firm in: before a stay, after one, or cut short by one at any step.
 At the end each answer, each snapshot that was shown, and each owner's money must fit the one chain of rounds that leads to the settlement. `crates/sim/src/stays/tests.rs` has a story and a mutant for each rule.
 
+Of 880 seeds, one failed: a node with an old disk and the new manifest blamed a left-out firm for an undone certificate. That is mended.
 It has one asset, one page, no lists, offers, links, floods or leavers, and no history limit but in one story.
 
 `tests/processes/stays.rs` takes real nodes and watchtowers through a stay that the test signs, then through a lost disk, and then has the watchtowers alone contest.
@@ -142,7 +143,7 @@ Whatever is not named above still asks the ledger for the head's id, and so sees
 | Groups | 23 | `group`: `content.rs`, `bounds.rs`, `replica/`, `handshake.rs` in `node`. `head`: `is_lone` in `member/lives.rs` | A group refuses the order and never follows. Its images leave out `life` and `staying`, and its followers take none of the three new records. So a lone node that has stayed cannot become a group. |
 | A member that is left out | | `head`: `member/events.rs`, `recovery.rs`, `ledger/view.rs`. `node`: `payout.rs`. `api`: status | It stays `closing` for ever, and refuses transfers. It needs `paid_out`, its payout's file, its archive's end and `unknown` for open transfers. Its guard pays pages, but never from the reserve. |
 | The rest of the node | 20 to 22 | `node`: `waiting_member.rs`, `amending.rs`, `key_reuse.rs`, `upgrading.rs`, `saved_note.rs`, `stages.rs`, `history/joining.rs`, `history/offsite/`. `store`: `history/aside.rs`. `server`: `routes/funding.rs`, `routes/balances.rs` | Each asks for the first life, or is untried. Object stores and volumes are untried: the cut assumes that no undone round was uploaded. `fill_from_aside` and the bucket start with the settings' manifest, under which an undone round still verifies: give them the log's life first. |
-| Exits and money | 9, 24 | `tower`: `exit.rs`. `claim`. `src/commands/`: `deposit`, `withdraw`, `claim`, `close`, `exit` | `exit` shows the first life's amount, and would wait for ever. It must follow only lives that have its key. `ledger-net`'s `settled_header` knows no lives. |
+| Exits and money | 9, 24 | `tower`: `exit.rs`. `claim`. `src/commands/`: `deposit`, `withdraw`, `claim`, `close`, `exit` | `exit` shows the first life's amount, and would wait for ever. It must follow only lives that have its key. `ledger-net`'s `settled_header` knows no lives. `ledger pay --old-fuel` (`ledger_payment/old_fuel.rs`) goes by the first life too. |
 | Wallets | 12, 14, 24, 25 | `wallet`: `verifier*`, `partner.rs`, `routes/statement.rs`. `book`: `engine/settlements.rs`, `tasks.rs`, `tokens.rs` | See below. `payee_left` must fail an order, with links signed ahead of it. |
 | Other readers | 12, 14, 24 | `reconcile`, `inquiry`, `bench`'s audit, `src/commands/`: `receipt`, `rekey` | Round H + 1 lists no debits, so statements need a line for the payout, and two payouts need two ids. |
 | Clients and checkers | 11 to 15 | `clients/`, `checker/`, `crates/model`, `docs/api.md`, `openapi.yaml` | They know neither manifests of version 3, nor rounds without parcels, nor the codes `payee_left` and `owner_left`. |

@@ -266,9 +266,16 @@ impl Keeper {
     pub(super) fn cannot_check(&self, certificate: Option<&Arc<Certificate>>) -> bool {
         let known = &self.identity.known;
         certificate.is_some_and(|it| {
-            it.header.edition() > known.proven().edition()
-                && (known.get().with_hash(it.header.manifest_hash()).is_none()
-                    || self.awaits_life())
+            let is_unknown = || known.get().with_hash(it.header.manifest_hash()).is_none();
+            // A firm that was left out may show one in good faith.
+            let is_undone = || {
+                known.get().has_undone(it.header.edition(), || it.header.reference())
+                    && !mutant("blame-for-undone-certificates")
+            };
+            match it.header.edition() > known.proven().edition() {
+                true => is_unknown() || self.awaits_life(),
+                false => is_undone() && self.awaits_life(),
+            }
         })
     }
 

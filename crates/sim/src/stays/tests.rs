@@ -334,3 +334,19 @@ fn a_false_signature_delays_no_exit() -> Verdict {
     assert!(story.has_ended() && !story.await_end()?);
     story.judge()
 }
+
+#[test]
+fn an_old_disk_with_the_new_manifest_blames_nobody_for_an_undone_certificate() {
+    needs("blame-for-undone-certificates", || {
+        let mut story = opened(|_| {})?;
+        let backup = story.world.firms[0].disk.copy();
+        story.lose_with_a_certificate()?;
+        story.stay()?;
+        story.away.clear();
+        story.save_again()?;
+        story.restore(0, backup);
+        story.world.firms[0].manifest = story.manifest.clone();
+        story.world.start(0);
+        story.save_again()
+    });
+}
