@@ -30,13 +30,22 @@ Both curve libraries now have one unit in every profile that inherits from `rele
 | Thin, 16 units for each | 200 s | 80 | 314, 256\*, 216\* | 29.9, 32.7\*, 33.3\* |
 | The new `quick` | 207 s | 73 | 293, 267, 181\* | 31.4, 32.8, 35.6\* |
 
-The first was built from 0.9.0, and the others from a commit soon after it with the same hot paths. The last core of the fat build ran beside the other builds.
+The first was built from 0.9.0, and the others from a commit soon after it with the same hot paths. The fat build's one busy core ran beside the other builds.
 
 - **Line tables were four fifths of the size, and little of the time.** Dropping them was expected to save minutes. A panic still names its file and line, and a backtrace its functions.
 - **Thin with one unit was expected to meet the goal, and did not.** It still has a few huge units, each on one core.
 - **In one process, thin costs more than it does at the peak.** Over six runs the step's median was 40.1 µs a transfer when fat, 44.2 with either thin profile, and 44.9 with `quick`. The engine's was 6.3, 5.8, 6.5 and 6.9 µs an order. The step's gap is not explained, and is worth a look by whoever tunes it.
 
 The choice is between the two thin rows: one unit for libraries and for the six hot crates, and 16 for the shells.
+
+It builds from nothing in **180 s**, and has **77 MiB**. That was on a second, quieter machine of the same kind, where 0.9.0's code then ran under both profiles in turn:
+
+| Profile | Peak, thousands a second | Its CPU for each transfer, µs |
+|---|---|---|
+| Fat | 312, 337, 326 | 29.2, 27.9, 28.6 |
+| The chosen one | 329, 345, 319 | 28.0, 26.9, 28.6 |
+
+So it is no slower at the peak, though three runs cannot show a difference of 2%. It was not timed beside the fat build on the wallet, on the main job, or with AVX-512.
 
 ## After an edit
 
@@ -66,6 +75,18 @@ That disk also turned direct writes into held ones. So a whole checkpoint stayed
 
 Passing direct writes straight on would cost nothing, but a kill would then lose none of them, and a missing sync of the log would go unseen. So the disk holds the newest one back, and passes on the one before.
 
+This is the main job for 30 s on the second machine, with release builds, and a `slow_disk` of 0 ms at all 16 members.
+
+| | No test disk | The new one | 0.9.0's, in one run |
+|---|---|---|---|
+| p50, ms | 13.9, 14.9, 35.1 | 14.2, 12.7, 13.9 | 13.5 |
+| The median second's p99 | 26.1, 31.1, 70.5 | 24.4, 21.0, 27.0 | 37.3 |
+| p99 | 157, 220, 178 | 182, 27.9, 39.2 | 137 |
+| CPU for each transfer, µs | 66.0, 64.3, 58.1 | 64.5, 68.8, 68.2 | 69.5 |
+| The most memory, MiB | 369, 352, 376 | 363, 348, 348 | 408 |
+
+No cost shows. But this machine had spells of long waits with no test disk at all, so the p99 says little here. In the third run with none, the host withheld 0.4 cores.
+
 ## The baseline of 0.9.0
 
 This is 0.9.0 with its own fat profile, under the new driver, in three laps. No audit found a violation.
@@ -86,3 +107,7 @@ This is 0.9.0 with its own fat profile, under the new driver, in three laps. No 
 
 **Withheld cores matter more than any profile.** With three of them gone, the main job's median wait tripled and the peak fell by a third. CPU for each transfer of the main job *fell*, as rounds grew. So the table of `compare.py` shows `steal` for every run.
 
+**The clearing day has no baseline.** Its `rekey` is mended, and a small copy passes in the tests. One full run of 0.9.0 was tried, with no stale close, so as to fit a limit of 15 minutes on that machine. Its set-up took 79 s, and its traffic 600.
+It had written 32 GB and given no report when it was stopped at 850 s. How far its statements and audit had come was not recorded.
+
+The whole of `busy-head.toml` ran once on the second machine, with a build from early in 0.10.0, and **its audit was clean**. Nothing was refused. Its p50 was 12.2 ms, and its p99 164, which misses the limit of 10.
