@@ -42,7 +42,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn close(args: Args, out: Output) -> Result<()> {
-    let client = args.node.client()?;
+    // The status may wait at a frozen node, while the operator gives a later order elsewhere.
+    let mut client = args.node.client()?.ordering_now();
     let status = client.status().await?;
     status.history.possible_loss().inspect(|advice| out.progress(advice));
     let status = status.member;
@@ -52,6 +53,7 @@ async fn close(args: Args, out: Output) -> Result<()> {
     }
     if args.postpone.is_none() && !args.yes {
         confirm(&status, out)?;
+        client = client.ordering_now();
     }
     let accepted = match (args.postpone, args.least_snapshot) {
         (Some(blocks), _) => client.postpone(blocks).await?,

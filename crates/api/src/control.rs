@@ -5,11 +5,15 @@ use serde::{Deserialize, Serialize};
 
 /// An order with this header counts as given at that reading of the node's [`Clock`].
 pub const GIVEN_HEADER: &str = "headwater-given";
+/// The [`Clock::node`] of that reading. Any other node takes the order as undated.
+pub const CLOCK_HEADER: &str = "headwater-clock";
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clock {
     /// Unix time at the node.
     pub now_ms: u64,
+    /// Its name in its group. Empty for a lone node.
+    pub node: String,
 }
 
 /// Naming the head shows that the caller means to end this one.

@@ -34,6 +34,8 @@ pub struct Client {
     pub(crate) head: Option<HeadId>,
     pub(crate) trust: Trust,
     asset: Asset,
+    /// When its orders count as given, if not at each call.
+    given: Option<Instant>,
 }
 
 impl Client {
@@ -54,6 +56,7 @@ impl Client {
             head: None,
             trust: Trust::default(),
             asset: Asset::COIN,
+            given: None,
         })
     }
 
@@ -66,6 +69,11 @@ impl Client {
     /// A client whose balances, entries, accounts, pages and feeds are of this asset, not of the coin.
     pub fn in_asset(&self, asset: Asset) -> Self {
         Self { asset, ..self.clone() }
+    }
+
+    /// A client whose operator's orders count as given now, whatever it asks the member first.
+    pub fn ordering_now(&self) -> Self {
+        Self { given: Some(Instant::now()), ..self.clone() }
     }
 
     pub fn asset(&self) -> Asset {
@@ -439,7 +447,8 @@ impl Client {
 
     /// Closes the head on the main ledger. `head` confirms it.
     pub async fn close(&self, head: HeadId) -> Result<Accepted, Error> {
-        self.ending(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) })).await
+        self.final_order(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) }))
+            .await
     }
 
     /// As [`Self::close`], unless the member lacks that snapshot. One that has not heard every peer
@@ -447,18 +456,18 @@ impl Client {
     pub async fn close_from(&self, head: HeadId, least_snapshot: u64) -> Result<Accepted, Error> {
         let (confirm, least_snapshot) = (Some(head), Some(least_snapshot));
         let order = headwater_api::CloseOrder { confirm, least_snapshot };
-        self.ending(self.post("/v1/head/close").json(&order)).await
+        self.final_order(self.post("/v1/head/close").json(&order)).await
     }
 
     /// Proposes to end the head with no window. `head` confirms it.
     pub async fn end(&self, head: HeadId) -> Result<Accepted, Error> {
-        self.ending(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) })).await
+        self.final_order(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) }))
+            .await
     }
 
     /// It cannot be taken back, so several nodes may get it.
-    async fn ending(&self, request: RequestBuilder) -> Result<Accepted, Error> {
-        let (request, holders) =
-            (self.dated(request).await, crate::holders::Holders::of_an_ending());
+    async fn final_order(&self, request: RequestBuilder) -> Result<Accepted, Error> {
+        let holders = crate::holders::Holders::of_an_order(self.given());
         Ok(self.nodes.order(request, from_json, &holders).await?.reply)
     }
 
@@ -481,26 +490,20 @@ impl Client {
 
     pub async fn retire(&self, node: String) -> Result<Accepted, Error> {
         let request = self.post("/v1/group/retire").json(&headwater_api::Retirement { node });
-        self.json(self.dated(request).await).await
+        self.final_order(request).await
     }
 
     /// For one that is not safe to repeat. A question finds the node to give it to.
     async fn order(&self, request: RequestBuilder) -> Result<Accepted, Error> {
+        let given = self.given();
         if self.nodes.has_choice().await {
             let _ = tokio::time::timeout(CHOICE_PATIENCE, self.status()).await;
         }
-        self.nodes.fetch_once(self.dated(request).await, from_json).await
+        self.nodes.fetch_once(request, from_json, given).await
     }
 
-    /// With its date, an order that is held up on its way cannot undo a later one. It goes without
-    /// one if no node tells the time, as nothing may keep an operator from closing.
-    async fn dated(&self, order: RequestBuilder) -> RequestBuilder {
-        match tokio::time::timeout(CHOICE_PATIENCE, self.json(self.get("/v1/clock"))).await {
-            Ok(Ok(headwater_api::Clock { now_ms })) => {
-                order.header(headwater_api::GIVEN_HEADER, now_ms)
-            }
-            _ => order,
-        }
+    fn given(&self) -> Instant {
+        self.given.unwrap_or_else(Instant::now)
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -1,8 +1,9 @@
-//! Which servers may hold a batch, or an order to end the head. A refusal speaks only for the try that gets it.
+//! Which servers may hold a batch, or an operator's order. A refusal speaks only for the try that gets it.
 
 use std::sync::{Mutex, MutexGuard};
 
 use headwater_api::ErrorCode;
+use tokio::time::Instant;
 
 use crate::Error;
 
@@ -11,12 +12,17 @@ use crate::Error;
 pub struct Holders {
     /// The server of each try that is not known to be over.
     servers: Mutex<Vec<String>>,
-    ends_the_head: bool,
+    /// When an operator gave the order. None for a batch.
+    given: Option<Instant>,
 }
 
 impl Holders {
-    pub fn of_an_ending() -> Self {
-        Self { ends_the_head: true, ..Self::default() }
+    pub fn of_an_order(given: Instant) -> Self {
+        Self { given: Some(given), ..Self::default() }
+    }
+
+    pub fn given(&self) -> Option<Instant> {
+        self.given
     }
 
     pub fn note_try(&self, server: String) {
@@ -34,7 +40,7 @@ impl Holders {
     /// It ends no earlier try, as one with no reply may still be on its way to the same wallet.
     pub fn note_refusal(&self, server: &str, code: ErrorCode) {
         // A group's node also says that of an order which its leader has not answered.
-        let is_unready = code == ErrorCode::NotReady && !self.ends_the_head;
+        let is_unready = code == ErrorCode::NotReady && self.given.is_none();
         if code.http_status() < 500 || code == ErrorCode::Busy || is_unready {
             self.note_over(server);
         }
@@ -51,7 +57,7 @@ impl Holders {
                 Error::MayBeTaken { url: url.clone() }
             }
             Some(url)
-                if self.ends_the_head
+                if self.given.is_some()
                     && let Error::Api(refusal) = &error =>
             {
                 let mut refusal = refusal.clone();

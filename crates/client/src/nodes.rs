@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
+use headwater_api::{CLOCK_HEADER, Clock, ErrorBody, ErrorCode, GIVEN_HEADER, READ_BUFFER_BYTES};
 use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::websocket::{self, Socket};
 use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
+use reqwest::header::{CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout_at};
 
@@ -21,6 +22,9 @@ use crate::{Error, sizes};
 const ANY_NODE: &str = "http://127.0.0.1";
 /// Lets an answer that the server gives at the deadline arrive.
 pub const GRACE: Duration = Duration::from_secs(1);
+/// A clock is read at some moment of a round trip. Up to this, the last moment is assumed, or an
+/// order that follows another's answer at once could seem the older one.
+const USUAL_TRIP: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Nodes {
@@ -164,9 +168,10 @@ impl Nodes {
         &self,
         request: RequestBuilder,
         parse: fn(&[u8]) -> Result<T, String>,
+        given: Instant,
     ) -> Result<T, Error> {
         let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
-        let reply = self.send_once(&*self.first().await, &request).await?;
+        let reply = self.send_once(&*self.first().await, &request, Some(given)).await?;
         parse(&reply).map_err(Error::BadReply)
     }
 
@@ -178,7 +183,7 @@ impl Nodes {
     ) -> Result<T, Error> {
         let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let first = self.first().await;
-        let mut outcome = self.send_once(&first, &request).await;
+        let mut outcome = self.send_once(&first, &request, None).await;
         for next in
             self.endpoints.all().into_iter().filter(|it| *it != first && self.only.is_none())
         {
@@ -186,7 +191,7 @@ impl Nodes {
                 Err(it) if it.code().is_some() && cause_of(it) < Cause::Request => cause_of(it),
                 _ => break,
             };
-            match self.send_once(&next, &request).await {
+            match self.send_once(&next, &request, None).await {
                 Err(it) if it.code().is_some() && cause_of(&it) <= cause => {}
                 better => outcome = better,
             }
@@ -194,9 +199,17 @@ impl Nodes {
         parse(&outcome?).map_err(Error::BadReply)
     }
 
-    async fn send_once(&self, to: &Endpoint, request: &Request) -> Result<Bytes, Error> {
+    async fn send_once(
+        &self,
+        to: &Endpoint,
+        request: &Request,
+        given: Option<Instant>,
+    ) -> Result<Bytes, Error> {
         let node = Node(to.on_new_connection());
-        let asking = async { node.read(node.send(request).await?, sizes::PLAIN).await };
+        let asking = async {
+            let dated = node.dated(request, given).await?;
+            node.read(node.send(dated.as_ref().unwrap_or(request)).await?, sizes::PLAIN).await
+        };
         self.until(Instant::now() + REPLY_TIMEOUT, asking).await
     }
 
@@ -250,9 +263,9 @@ impl Nodes {
         request: &Request,
         holders: &Holders,
     ) -> Result<Response, Error> {
-        let server = node.0.to_string();
+        let (server, dated) = (node.0.to_string(), node.dated(request, holders.given()).await?);
         holders.note_try(server.clone());
-        let response = node.ask(request).await;
+        let response = node.ask(dated.as_ref().unwrap_or(request)).await;
         if response.as_ref().is_err_and(reqwest::Error::is_connect) {
             holders.note_over(&server);
         }
@@ -265,6 +278,30 @@ impl Nodes {
 }
 
 impl Node {
+    /// An operator's order, with what this node's own clock read when it was `given`. So it cannot
+    /// undo a later one, however long it or this question is held up. None if the node answers
+    /// with no time, as nothing may keep an operator from closing.
+    async fn dated(
+        &self,
+        order: &Request,
+        given: Option<Instant>,
+    ) -> Result<Option<Request>, Error> {
+        let (Some(given), Some(mut order)) = (given, order.try_clone()) else { return Ok(None) };
+        let url = order.url().join("/v1/clock").expect("it is a path");
+        let (mut question, asked) = (Request::new(Method::GET, url), Instant::now());
+        question.headers_mut().clone_from(order.headers());
+        question.headers_mut().remove(CONTENT_TYPE);
+        let response = self.ask(&question).await.map_err(|error| self.broken(error.into()))?;
+        let age = given.elapsed().saturating_sub(asked.elapsed().min(USUAL_TRIP));
+        let reply = self.read(response, sizes::PLAIN).await?;
+        let Ok(Clock { now_ms, node }) = serde_json::from_slice(&reply) else { return Ok(None) };
+        let Ok(node) = HeaderValue::try_from(node) else { return Ok(None) };
+        let given_ms = now_ms.saturating_sub(age.as_millis() as u64);
+        order.headers_mut().insert(GIVEN_HEADER, given_ms.into());
+        order.headers_mut().insert(CLOCK_HEADER, node);
+        Ok(Some(order))
+    }
+
     async fn send(&self, draft: &Request) -> Result<Response, Error> {
         self.if_successful(self.ask(draft).await).await
     }

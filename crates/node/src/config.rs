@@ -141,6 +141,11 @@ impl Setup {
 }
 
 impl Config {
+    /// Empty for a lone node.
+    pub(crate) fn node_name(&self) -> String {
+        self.group.as_ref().map(|it| it.name.clone()).unwrap_or_default()
+    }
+
     fn resolve_paths(&mut self, folder: &Path) {
         let mut paths =
             vec![&mut self.manifest, &mut self.head_key, &mut self.fuel_key, &mut self.data];

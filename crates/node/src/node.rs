@@ -317,6 +317,7 @@ async fn start(
         names: membership.names.subscribe(),
         is_exposed: membership.is_exposed.subscribe(),
         release: release().to_string(),
+        node: config.node_name(),
         upgrade: upgrader.status(),
         awaited_release: upgrader.awaited_release(),
         saved,

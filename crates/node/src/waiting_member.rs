@@ -59,6 +59,7 @@ impl WaitingMember<'_> {
             preparations: mpsc::channel(1).0,
             is_exposed: watch::channel(false).1,
             release: release().to_string(),
+            node: config.node_name(),
             upgrade: watch::channel(None).1,
             awaited_release: watch::channel(None).1,
             ledger: ledger.clone(),

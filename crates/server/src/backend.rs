@@ -52,6 +52,8 @@ pub struct Backend {
     /// See [`headwater_head::Effect::Exposed`].
     pub is_exposed: watch::Receiver<bool>,
     pub release: String,
+    /// See [`headwater_api::Clock::node`].
+    pub node: String,
     pub upgrade: watch::Receiver<Option<headwater_api::UpgradeStatus>>,
     /// See [`headwater_api::NodeStatus::awaited_release`].
     pub awaited_release: watch::Receiver<Option<String>>,

@@ -212,3 +212,30 @@ async fn every_machine_shows_who_proposes_the_end_also_after_its_restart() {
     machine(net, follower).start().unwrap();
     wait_for_machine(net, follower, |it| it.peers_proposing_end.len() == 1).await;
 }
+
+#[tokio::test]
+async fn a_command_that_waits_for_its_first_reply_undoes_no_later_order() {
+    let net = &Net::funded(group_spec()).await;
+    let url = net.plan().machine(GROUP.machine(leader_with_slack(net).await)).api_url();
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (folder, held) = (net.folder(GROUP), format!("http://{}", proxy.local_addr().unwrap()));
+    let command = format!("close --postpone 900 --url {held} --token-file token");
+    let earlier = tokio::task::spawn_blocking(move || try_run(&folder, &command));
+    let (mut caller, _) = proxy.accept().await.unwrap();
+    // Orders that are given within one round trip may take effect either way.
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    try_run(&net.folder(GROUP), &format!("close --postpone 1 --url {url} --token-file token"))
+        .unwrap();
+    tokio::spawn(async move {
+        loop {
+            let mut node =
+                tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await },
+            );
+            caller = proxy.accept().await.unwrap().0;
+        }
+    });
+    let refusal = earlier.await.unwrap().unwrap_err();
+    assert!(refusal.starts_with("nothing was done"), "{refusal}");
+}

@@ -1,14 +1,14 @@
 //! Ending or amending the head, and running a group.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::{StatusCode, request::Parts};
 use axum::routing::{get, post};
 use headwater_api::{
-    Accepted, Approval, Clock, CloseOrder, Confirmation, ErrorCode, GIVEN_HEADER, Postponement,
-    Retirement,
+    Accepted, Approval, CLOCK_HEADER, Clock, CloseOrder, Confirmation, ErrorCode, GIVEN_HEADER,
+    Postponement, Retirement,
 };
 use headwater_format::HeadId;
 use headwater_head::{ORDER_LIFE_US, Order, Reply, Request};
@@ -143,8 +143,8 @@ async fn order(app: &App, given: Given, request: Request, message: String) -> Re
     Ok((code, Json(Accepted { message })))
 }
 
-async fn clock() -> Json<Clock> {
-    Json(Clock { now_ms: now().wall_ms })
+async fn clock(State(app): Shared) -> Json<Clock> {
+    Json(Clock { now_ms: now().wall_ms, node: app.backend.node.clone() })
 }
 
 /// When an order was given: as its header says, or else on its arrival.
@@ -152,12 +152,14 @@ struct Given {
     mono_us: u64,
 }
 
-impl<S: Sync> FromRequestParts<S> for Given {
+impl FromRequestParts<Arc<App>> for Given {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self> {
         let now = now();
-        let Some(given) = parts.headers.get(GIVEN_HEADER) else {
+        // A load balancer may have had a mate tell the time, and that one's clock can be far off.
+        let is_own = parts.headers.get(CLOCK_HEADER).is_none_or(|it| *it == app.backend.node);
+        let Some(given) = parts.headers.get(GIVEN_HEADER).filter(|_| is_own) else {
             return Ok(Self { mono_us: now.mono_us });
         };
         let given_ms: u64 = (given.to_str().ok().and_then(|text| text.parse().ok()))

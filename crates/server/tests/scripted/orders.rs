@@ -3,9 +3,11 @@
 use std::io::Write;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, Method, Uri};
-use headwater_client::Client;
-use headwater_head::{Failure, Order, Reply, Request};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::routing::{MethodRouter, get};
+use bytes::Bytes;
+use headwater_client::{Client, api::Clock};
+use headwater_head::{Failure, ORDER_LIFE_US, Order, Reply, Request};
 use headwater_http::Scope;
 use headwater_server::Call;
 use tokio::net::TcpListener;
@@ -55,23 +57,77 @@ async fn one_nodes_refusal_of_a_close_does_not_speak_for_a_node_that_is_in_doubt
 #[tokio::test]
 async fn an_order_that_a_proxy_holds_keeps_the_date_on_which_it_was_given() {
     let mut rig = Rig::start(|_| {}).await;
-    let (held, http) = (Duration::from_millis(300), headwater_http::client_builder(&rig.url, None));
-    let http = http.unwrap().build().unwrap();
-    let (to, listener) = (rig.url.clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let pass_on = move |method: Method, uri: Uri, headers: HeaderMap| async move {
-        if method == Method::POST {
-            tokio::time::sleep(held).await;
-        }
-        let reply = http.request(method, format!("{to}{uri}")).headers(headers).send().await;
-        reply.unwrap().bytes().await.unwrap()
-    };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+    let held = Duration::from_millis(300);
+    let url = serve(proxy(&rig, Method::POST, held)).await;
     let client = Client::new(&url, rig.token(Scope::Admin).secret(), None).unwrap();
     let _waiting = tokio::spawn(async move { client.take_back().await });
     let Some(Call::Order { order, .. }) = rig.calls.recv().await else { panic!("no order") };
     let age = Duration::from_micros(headwater_ledger_net::mono_us() - order.given_us);
     assert!(age > held * 9 / 10, "{age:?}");
+}
+
+async fn serve(router: axum::Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// Passes requests on to the rig's node, after `delay` if their method is `held`.
+fn proxy(rig: &Rig, held: Method, delay: Duration) -> axum::Router {
+    let to = rig.url.clone();
+    let http = headwater_http::client_builder(&to, None).unwrap().build().unwrap();
+    let pass_on = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        if method == held {
+            tokio::time::sleep(delay).await;
+        }
+        let reply = http.request(method, format!("{to}{uri}")).headers(headers).body(body).send();
+        reply.await.unwrap().bytes().await.unwrap()
+    };
+    axum::Router::new().fallback(pass_on)
+}
+
+/// The clock of a node of that name, which is a minute behind.
+fn slow_clock(node: &'static str) -> MethodRouter {
+    let now_ms = headwater_ledger_net::now().wall_ms - 60_000;
+    get(move || async move { axum::Json(Clock { now_ms, node: node.into() }) })
+}
+
+/// How old a close through those URLs is when the rig's member gets it.
+async fn age_of_a_close(rig: &mut Rig, urls: &str) -> Duration {
+    let client = Client::new(urls, rig.token(Scope::Admin).secret(), None).unwrap();
+    let head = rig.head.id;
+    let _waiting = tokio::spawn(async move { client.close(head).await });
+    let Some(Call::Order { order, .. }) = rig.calls.recv().await else { panic!("no order") };
+    Duration::from_micros(headwater_ledger_net::mono_us() - order.given_us)
+}
+
+#[tokio::test]
+async fn a_close_that_goes_on_to_another_node_is_dated_by_that_ones_clock() {
+    let mut rig = Rig::start(|_| {}).await;
+    let failing = axum::Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE);
+    let urls = format!("{},{}", serve(failing.route("/v1/clock", slow_clock("a"))).await, rig.url);
+    assert!(age_of_a_close(&mut rig, &urls).await < Duration::from_micros(ORDER_LIFE_US));
+}
+
+#[tokio::test]
+async fn a_node_behind_a_load_balancer_goes_by_no_mates_clock() {
+    let mut rig = Rig::start(|_| {}).await;
+    for (node, is_late) in [("b", false), ("a", true)] {
+        let url =
+            serve(proxy(&rig, Method::GET, Duration::ZERO).route("/v1/clock", slow_clock(node)))
+                .await;
+        let age = age_of_a_close(&mut rig, &url).await;
+        assert_eq!(age >= Duration::from_micros(ORDER_LIFE_US), is_late, "{age:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_order_keeps_its_date_while_a_frozen_node_does_not_tell_the_time() {
+    let (mut rig, frozen) = (Rig::start(|_| {}).await, Duration::from_millis(500));
+    let url = serve(proxy(&rig, Method::GET, frozen)).await;
+    let age = age_of_a_close(&mut rig, &url).await;
+    assert!(age > frozen * 3 / 4, "{age:?}");
 }
 
 /// The test's thread is the server's too, so the server is frozen until both have arrived.

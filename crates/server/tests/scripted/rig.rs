@@ -68,6 +68,7 @@ impl Rig {
         let mut backend = Backend {
             is_exposed: watch::channel(false).1,
             release: String::new(),
+            node: "a".into(),
             upgrade: watch::channel(None).1,
             awaited_release: watch::channel(None).1,
             shares_fuel_key: watch::channel(false).1,
