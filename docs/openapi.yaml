@@ -566,16 +566,18 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [now_ms]
+                required: [now_ms, node]
                 properties:
                   now_ms: { $ref: "#/components/schemas/Count" }
+                  node: { type: string, description: Its name in its group. Empty for a lone node. }
         default: { $ref: "#/components/responses/Error" }
   /v1/head/close:
     post:
       operationId: close
       summary: Close the head on the main ledger
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/CloseOrder" } } }
@@ -592,7 +594,8 @@ paths:
       operationId: end
       summary: Propose to end the head with no contest window
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
@@ -609,7 +612,8 @@ paths:
       operationId: postpone
       summary: Put off this member's own close after a stall
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Postponement" } } }
@@ -626,7 +630,8 @@ paths:
       operationId: approve
       summary: Have this member propose a manifest in place of the head's
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Approval" } } }
@@ -643,7 +648,8 @@ paths:
       operationId: takeBack
       summary: Take this member's approval back, unless all have agreed
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       responses:
         "200":
           description: The member proposes no manifest
@@ -657,7 +663,8 @@ paths:
       operationId: handOver
       summary: Have another node of this member's group lead
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       responses:
         "200":
           description: The leader has begun to hand over
@@ -668,7 +675,8 @@ paths:
       operationId: retire
       summary: Say that a node of this member's group is gone for good
       x-scope: admin
-      parameters: [{ $ref: "#/components/parameters/given" }]
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Retirement" } } }
@@ -732,6 +740,11 @@ components:
       in: header
       description: When the order was given, as `now_ms` from `/v1/clock`. Without it, on its arrival.
       schema: { type: integer, minimum: 0 }
+    clock:
+      name: Headwater-Clock
+      in: header
+      description: The `node` from `/v1/clock`. Any other node ignores `Headwater-Given`.
+      schema: { type: string }
     asset:
       name: asset
       in: query

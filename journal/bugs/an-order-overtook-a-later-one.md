@@ -24,6 +24,17 @@ So a cut link mostly holds a question, and an order whose caller hangs up meanwh
 We let any later order void a close. In seed 1000000289 an operator kept retiring a lost node meanwhile, and the head stayed open. So orders about machines now void no close.
 And a reading of the clock dates an order only to within a round trip. The earliest date would refuse an order that follows another's answer at once, so it gets the latest, up to 100 ms.
 
+**What a second model tester found,** on real processes.
+
+| Steps | Result | Fix |
+|---|---|---|
+| One node's clock is a minute slow, and it is cut off. `close` lists it first. | The date came from that node, and the order went on to the next, which found it late. | Each try asks its own node for the time. The date also names its node, as a load balancer can part the two requests. |
+| `close --postpone` waits at a frozen follower, and a later one is given at the leader. | The first was dated only after the thaw, and undid the second. | The client takes off the time since the command began. |
+| A dated order is held while a lone node restarts. | The node had forgotten the later order, and obeyed. | An order from before the start is void, but for a close. |
+| `close --cooperative` meets an election. | Its 503 read as "may still carry it out", beside "nothing was done". | It is 409, as every node would say the same. |
+
+No close was lost with a frozen leader, frozen followers, a group's last node, plain HTTP or the commands of 0.9.0.
+
 **Cost.** One more request for a command, and one more round trip at a follower. An order that meets an election must be given again.
 Two orders that are given at different nodes within one round trip may take effect in either order, and each caller is told what happened to its own.
 

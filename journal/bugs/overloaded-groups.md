@@ -27,3 +27,13 @@ It is still unexplained. Syncs were free in these runs, so they say nothing of [
 
 A later reading of joins, pairs, relays, hand-overs and the confirmation of terms found no wait that nothing ends. One long wait fits that workload. The killed node is still fetching 10 s of overload when the next leader's disk is emptied.
 Only one node is then level, and the group commits nothing until a second is. That is a guess, and we have not timed it.
+
+Seven more runs tried that guess, with two groups of an unoptimised build on four cores. They were offered 40,000 a second, and saved 12,000 to 18,000. One group had a leader killed, one paused and one emptied, each for 2 s.
+
+| Seconds between the faults | Whole seconds in a row with under 1,000 saved |
+|---|---|
+| 3 or 5 | 0 or 1 |
+| 1 or 2 | 2 to 6 |
+
+All seven recovered. The logs of the longest show the guessed wait. The killed node came back as the next leader was paused, so it heard from both mates only when that one was back with an empty disk. It then took 2 s to get level, and the group saved again at once.
+That last part should grow with the rate, but no run came near 20 s, so the issue stays open.

@@ -47,6 +47,12 @@ A round adds one push and one pop of a short queue, and the rest runs among the 
 
 We first dated a slow spell by the verdict. So one that had been over for 17 s read "until 3 s ago". The member now says when the first and the last delay were.
 
+**What a second model tester changed.** `/readyz` was first 503 during each stall of over a second, under a steady "Slow". With stops of 1.6 s it changed 24 times in 20 s, at all nodes together.
+So a load balancer would have had no node for over a third of the time, though each would have taken the transfer. It now follows the headline. The price is that a lasting stall in a slow head shows there after 5 s, and not 1.
+
+Blame went by a delay's weight alone. So on a busy machine, a member that woke a little late was named beside one that stopped for 1.5 s. It now goes by the length too.
+A group whose followers or links were slow told its leader to check its own disk, and now names all three nodes and their links.
+
 ## The last hour
 
 The node's server asks for the status every 5 s, and keeps 721 points. They have a route of their own, because an overview asks for up to 5,000 statuses every 2 s.
@@ -54,6 +60,6 @@ A disk would add a format and its failures for figures that Prometheus already k
 
 ## What is left
 
-- A group's new leader begins its verdict anew, so its page can read "Saving" for a few seconds in a slow head. We saw that at a group whose three nodes were all being stopped.
-- The distance inside a group is not allowed for. Nodes over about 100 ms apart make a head slow, and their firm is named.
+- A group's new leader begins its verdict anew, so its page can read "Saving" for a few seconds in a slow head. That lasted 2 s after a hand-over, and after a kill.
+- The distance inside a group is not allowed for. Nodes that were 80 ms apart made a head slow on a busy machine, and their firm was named.
 - An idle member's pings meet a stop halfway on average, so it shows a shorter delay than a member with callers does.
