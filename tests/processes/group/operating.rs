@@ -216,7 +216,7 @@ async fn every_machine_shows_who_proposes_the_end_also_after_its_restart() {
 #[tokio::test]
 async fn a_command_that_waits_for_its_first_reply_undoes_no_later_order() {
     let net = &Net::funded(group_spec()).await;
-    let url = net.plan().machine(GROUP.machine(leader_with_slack(net).await)).api_url();
+    let url = net.plan().machine(GROUP.machine(leader_among(net, &MACHINES).await)).api_url();
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (folder, held) = (net.folder(GROUP), format!("http://{}", proxy.local_addr().unwrap()));
     let command = format!("close --postpone 900 --url {held} --token-file token");
