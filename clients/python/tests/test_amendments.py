@@ -40,10 +40,16 @@ def test_receipts_have_the_vectors_verdicts(case):
         assert raised.value.rule == case["error"]
 
 
-def test_a_member_cannot_show_a_manifest_that_lacks_a_known_key():
+def test_a_member_cannot_show_a_manifest_that_lacks_a_known_key_or_is_another_heads():
     receipt = VECTORS["receipts"][-1]["receipt"]
     saved = {"outcome": "saved", "final": True, "snapshot": 7, "message": ""}
-    for known, outcome in [(MANIFEST.earlier[0], "unknown"), (MANIFEST, "saved")]:
+    # The same firms may run a second head with the same keys.
+    twin = MANIFEST.earlier[0].model_copy(update={"members": MANIFEST.members})
+    for known, outcome in [
+        (MANIFEST.earlier[0], "unknown"),
+        (twin, "unknown"),
+        (MANIFEST, "saved"),
+    ]:
         with scripted_node() as (url, replies, _), Client(url, "token", manifest=known) as client:
             replies += [(200, saved), (200, receipt), (200, VECTORS["manifest"])]
             answer = client.lookup(receipt["id"])

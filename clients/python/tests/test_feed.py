@@ -1,7 +1,9 @@
 """A feed at another firm's member: all that is true is given, and nothing else."""
 
 import itertools
+import re
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -146,6 +148,53 @@ def test_a_false_page_is_never_given(head: Head, payer: Party, case: Any) -> Non
         pytest.raises(Unproven, match="has not proven its feed"),
     ):
         next(client.follow(address, cursor))
+
+
+def link_then_payment(head: Head, payee: Address) -> tuple[bytes, bytes, int, bytes]:
+    """A link that spends nothing, a payment after it, their snapshot, and its excerpt."""
+    while True:
+        party = Party(head)
+        party.get(5)
+        payment = Wallet(head.own, party.key).prepare(Output(amount=5, address=payee))
+        link = Link(book=party.address, payer=party.address)
+        body = link.body(head.manifest.head_id, party.last, [], (), valid_until=9000)
+        # They gather while the round of the first is open.
+        sent = [head.prepare(), body.sign(party.key), payment]
+        with ThreadPoolExecutor(len(sent)) as pool:
+            snapshot = list(pool.map(head.own.deliver, sent))[-1].snapshot
+        excerpt = head.ask(f"/v1/excerpts?snapshots={snapshot}").data
+        first, second = (it.to_bytes() for it in sent[1:])
+        if excerpt.find(second) == excerpt.find(first) + len(first) + 8:
+            return first, second, snapshot, excerpt
+
+
+def test_a_debit_cannot_be_shown_as_another_transfers(head: Head) -> None:
+    payee = Party(head).address
+    link, payment, snapshot, excerpt = link_then_payment(head, payee)
+    # Each is its position, its bytes, and a list of debits. One debit of the coin takes 73 bytes.
+    before, after = excerpt.split(payment)
+    position, debits, rest = before[-4:], after[:77], after[77:]
+    later = (int.from_bytes(position, "little") + 1).to_bytes(4, "little")
+    # The debit keeps its position, so the header's hash of the debits still fits.
+    start = excerpt[: excerpt.index(link) - 4]
+    forged = b"".join([start, position, link, debits, later, payment, bytes(4), rest])
+
+    def lie(path: str, truth: Callable[[str], Any]) -> object:
+        if "/payments" not in path:
+            return forged if path.startswith("/v1/excerpts") else None
+        item = (page := truth(path))["payments"][0]
+        # An item's cursor counts its transfer's position and debits.
+        cursor = re.sub(r"(?<=\.)\d+", lambda it: str(int(it[0]) + 999), item["cursor"], count=1)
+        return page | {"payments": [item | {"from": [], "cursor": cursor}], "next": cursor}
+
+    with head.client(manifest=head.manifest) as client:
+        assert feed_of(client, payee, str(snapshot))
+    with (
+        head.lying(lie) as url,
+        head.client(url, manifest=head.manifest) as client,
+        pytest.raises(Unproven, match=r"not what snapshot \d+ applied"),
+    ):
+        next(client.follow(payee, str(snapshot)))
 
 
 def test_a_feed_needs_the_manifest_of_its_head(head: Head) -> None:

@@ -32,6 +32,20 @@ test("whole headers of every step have the hash that was signed", () => {
   }
 });
 
+test("a certificate of former members counts only under the manifest of its time", () => {
+  const former = vectors.certificates.filter(({ header }) => !header.edition);
+  assert.notEqual(former.length, 0);
+  for (const given of former) {
+    const certificate = {
+      ...given,
+      header: hw.parseHeader(JSON.stringify(given.header)),
+      unpaid: given.unpaid.map((it) => ({ ...it, amount: BigInt(it.amount) })),
+    };
+    hw.verifyCertificate(certificate, manifest.earlier[0]);
+    assert.throws(() => hw.verifyCertificate(certificate, manifest), { rule: "FormerMembers" });
+  }
+});
+
 test("receipts have the vectors' verdicts", () => {
   for (const { name, error, ...given } of vectors.receipts) {
     const receipt = hw.parseReceipt(JSON.stringify(given.receipt));

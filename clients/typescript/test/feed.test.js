@@ -104,6 +104,59 @@ for (const { name, of, sets = {}, forges, page: way } of cases("feed-lies.json")
   });
 }
 
+/** A link that spends nothing, and after it a payment of 5 to `payee`, in one snapshot. */
+async function linkThenPayment(payee) {
+  const party = new Party();
+  for (;;) {
+    await party.get(5n);
+    const payment = await new hw.Wallet(own, party.key).prepare({ amount: 5n, address: payee });
+    const body = hw.linkBody(
+      { book: party.address, from: party.address },
+      head,
+      party.last,
+      [],
+      [],
+    );
+    const link = hw.Transfer.sign({ ...body, valid_until: 9000n }, party.key);
+    // They gather while the round of the first is open.
+    const opener = await new hw.Wallet(own, funds).prepare(new Party().out(1n));
+    const [, { snapshot }] = await Promise.all(
+      [opener, link, payment].map((it) => own.deliver(it)),
+    );
+    party.last = link.id;
+    const round = await ask(`/v1/excerpts?snapshots=${snapshot}`);
+    const [first, second] = [link, payment].map((it) => round.indexOf(it.toBytes()));
+    if (second === first + link.toBytes().length + 8) return { link, payment, snapshot, round };
+  }
+}
+
+test("a debit cannot be shown as another transfer's", async (t) => {
+  const payee = new Party().address;
+  const { link, payment, snapshot, round } = await linkThenPayment(payee);
+  // Each is its position, its bytes, and a list of debits. One debit of the coin takes 73 bytes.
+  const [start, at] = [link, payment].map((it) => round.indexOf(it.toBytes()) - 4);
+  const [position, debitsAt] = [round.readUInt32LE(at), at + 4 + payment.toBytes().length];
+  const u32 = (number) => Buffer.from(Uint32Array.of(number).buffer);
+  // The debit keeps its position, so the header's hash of the debits still fits.
+  const forged = Buffer.concat([
+    round.subarray(0, start),
+    ...[u32(position), link.toBytes(), round.subarray(debitsAt, debitsAt + 77)],
+    ...[u32(position + 1), payment.toBytes(), u32(0)],
+    round.subarray(debitsAt + 77),
+  ]);
+  const liar = await serve(t, async (path) => {
+    if (path.startsWith("/v1/excerpts")) return [200, forged];
+    if (!path.includes("/payments")) return [200, await ask(path)];
+    const page = JSON.parse(await ask(path));
+    // An item's cursor counts its transfer's position and debits.
+    const cursor = page.payments[0].cursor.replace(/(?<=\.)\d+/, (it) => BigInt(it) + 999n);
+    return [200, { ...page, payments: [{ ...page.payments[0], from: [], cursor }], next: cursor }];
+  });
+  assert.equal((await feedOf(wary(), payee, String(snapshot)))[0].id, payment.id);
+  const reading = wary(liar).follow(payee, String(snapshot)).next();
+  await assert.rejects(reading, /not what snapshot \d+ applied/);
+});
+
 test("every kind of item is proven", async () => {
   const [one, two, euro] = [new Party(), new Party(), { asset: hw.unitOf(manifest, "EUR").asset }];
   const leaving = { to_main_ledger: true };

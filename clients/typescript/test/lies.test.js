@@ -167,7 +167,7 @@ test("a later manifest is followed if the known keys sign it", async (t) => {
   assert.deepEqual(await feedOf(wary(), payee), await feedOf(own, payee));
 });
 
-test("a member cannot show a manifest that lacks a known key", async (t) => {
+test("a member cannot show a manifest that lacks a known key, or is another head's", async (t) => {
   const vectors = JSON.parse(readFileSync(join(ROOT, "vectors/amendments.json"), "utf8"));
   const [{ receipt }, newest] = [
     vectors.receipts.at(-1),
@@ -181,6 +181,11 @@ test("a member cannot show a manifest that lacks a known key", async (t) => {
   assert.equal((await wary(liar, { manifest: newest }).lookup(receipt.id)).outcome, "saved");
   const doubted = await wary(liar, { manifest: newest.earlier[0] }).lookup(receipt.id);
   assert.match(doubted.message, /amend fetch/);
+  // The same firms may run a second head with the same keys.
+  const twin = { ...newest.earlier[0], members: newest.members };
+  const foreign = await wary(liar, { manifest: twin }).lookup(receipt.id);
+  assert.equal(foreign.outcome, "unknown");
+  assert.match(foreign.message, /another head/);
 
   // That file also serves a wallet whose address names the head.
   const folder = mkdtempSync(join(tmpdir(), "fetched-"));
