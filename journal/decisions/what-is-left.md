@@ -1,12 +1,29 @@
 # What is left
 
-Every planned feature is now built. Most goals for speed are missed.
+[The stay](the-stay.md#what-is-left) is built for the ledger and lone nodes, and no operator can order one yet. No change for speed has been made since 0.9.0, but [the loop for timing one](a-short-loop.md) is ready.
 
 ## Correctness first
 
-[The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix for 0.9.0 found new bugs or another route, so expect more.
+[The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix has found new bugs or another route, so expect more.
 
-### Fixes that no tester has tried
+### Changes since 0.9.0 that need a tester
+
+A model tester has tried each of the first fixes. Nobody has tried what those testers then changed.
+
+| Part | Untried |
+|---|---|
+| Contests | Windows that wait at 27 blocks left and at their end; `exit`'s fall-backs and its last fees; any of it with an amendment. Nothing tells a guard that its ledger is still of 0.9.0. |
+| The stay | All of it. Its simulator has no store, assets, lists, offers, floods or leavers, and has had under 900 seeds. |
+| Setting up | `configure` with an https ledger, and staging a watchtower that runs from a file. The systemd units still need edits. A group's set-up with an offline deposit takes 15 commands. |
+| `ledger pay` | Floods, a ledger of 0.9.0, and `--old-fuel` after an amendment or a rollback. Its rule has a mutant in the ledger's tests, and none in the simulator. Plain amounts can still empty a watchtower's key. |
+| Libraries | Proven feeds, and expiry in a busy head. Rust's WebSocket checks no heights. |
+| Wallets | `init --after` with no room for a record, or two owners who lack keys; a lasting pair of 0.9.0 and this release; lags across a take-over. |
+| Operators' orders | Slow disks, and `Headwater-Clock` behind a real balancer. |
+| The status | A leaving group, overload and limited tokens. In a slow head, `/readyz` now fails after 5 s of a stall, and not 1 s. A new leader shows "Saving" for 2 s there. |
+| Threads | Their cost to the main job, and the mass exit on real processes, which may now need 31,000 of 32,768 process ids. |
+| Checks that changed, with no second reader | The simulator lets a replacement with no seat refuse a close. `bench::small_copies` gives a late run more time. |
+
+### Fixes of 0.9.0 that no tester has tried
 
 The last changes to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
@@ -34,10 +51,9 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
 | Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
 | Moves | A head that `init --after` went into is noted only in the journals that it was given. A rerun that fails midway may leave a feed held. The `Rekey` that binds an account may void a spare change of key. |
-| Wallets | A `GET` with a wrongly old date may fix `head_settled` on a true payment. While the book's key is replaced, a webhook may stop with no error. While its member refuses for an amendment, a wallet may serve a reader that no move hears of. No test orders two changes of a token that overlap. |
-| Groups | An approval that waited at a paused follower may come after its take-back. Orders have no deadline at a leader that cannot commit. A restarted node knows of no peer's proposal until the next round. |
-| Disks and threads | Read errors leave a `lease.kept-N` file in each block. A node aborts if it cannot start a thread. A group that drops `keep_days` once split its history between two folders of its store. A restored leaver fills nothing in. |
-| Commands | `statement --verify` shows that snapshots were signed, and not that they were saved. |
+| Wallets | A `GET` with a wrongly old date may fix `head_settled` on a true payment. While its member refuses for an amendment, a wallet may serve a reader that no move hears of. No test orders two changes of a token that overlap. |
+| Groups | A restarted node knows of no peer's proposal until the next round. |
+| Disks and threads | Read errors leave a `lease.kept-N` file in each block. A group that drops `keep_days` once split its history between two folders of its store. A restored leaver fills nothing in. |
 | The ledger | A mass close of 100 heads went as in 0.8.0, but before probes were repeated. A view still reads all of a head's open deposits once a block. |
 
 ### Older weak places
