@@ -72,10 +72,28 @@ The 3 s were at first kept as a lease. A rollback just after the run's beginning
 **A group's fuel** holds, by argument. Its three nodes can pay three contests in each of the first three stages, which with a close is 10 of 12 fees. When a stage begins, all three pick at once, and the queue keeps the highest.
 So each promise needs one fee of its stage, and has it. Later picks in the last stage can take the fee for `Settle`, which anyone can pay.
 
-**The first stage may take the last fee.** An `exit` that has only the two fees that it asks for can thus spend its second on a liar's certificate, and lack one at 26. Keeping that fee until 26 would mend it.
-But a guard with one fee and the right certificate would then wait for most of the window, and lose if it died meanwhile. So the rule stays, `exit` warns once its fuel is short, and the manual asks for six fees.
+## Two losses that were first left with a note
+
+The same model tester found both. Each is now mended, and has a test on real processes that failed before.
+
+**A decoy took `exit`'s last fee.** The search's two fees at 26 are both for contests. But `exit` asks for two in all, and its close takes one. A source's decoy then took the other in the first stage, and the true certificate had none at 26.
+The search already showed that loss with one fee. It was outside the stated property, but `exit` had just told the firm that its fuel was enough.
+
+| Option | Outcome |
+|---|---|
+| Warn, and ask for six fees in the manual | The first choice. It mends nothing. |
+| Refuse to close with sources and under six fees | A firm with two could leave only by dropping its sources. It does not help once another member has closed. |
+| Every guard keeps its last fee until 26 | One with the right certificate would wait for most of the window, and lose if it died meanwhile. Nodes and watchtowers hold a reserve, so they would gain little. |
+| Only an `exit` with a source or an unread file keeps it | Chosen. The search finds no loss at 26 with one fee. Such an `exit` must stay until then, and says so. |
+
+One fee still pays for one contest. So a decoy at 26 can beat a certificate that comes later, as the promises at 13 and 3 need more fees.
+
+**A refused rival hid other certificates.** `exit` kept only the best of all and the best of its files. A rival in one source hid another source's certificate, and one in a kit hid another kit's: 0 of 400 were paid in both.
+It now keeps all that it has verified, and its fallback at each tip is the highest that the ledger accepts. A source adds at most one for each time that it is asked, and only what every member has signed.
+
+That alone would have opened a new loss. Once a rival had ruled the pick out, the guard offered its fallback whenever that rose, as it came from the owner's own disk. Fed by a liar, it paid for 42 contests in a window of 44.
+So a pick that is above the ledger's certificate and yet refused is now forgotten, and the guard picks anew by the usual rule. That makes 4 contests, and removes the fallback from `decide`. The search has no rival chains, so only tests and this argument cover it: such a pick is not on the chain, and so has cost no fee.
 
 ## Leads
 
-- `exit` keeps only the best of its files beside the best of all. A refused rival from one source or kit can still hide another's certificate. That takes a member that has signed two chains.
 - Nothing tells a guard that its ledger still has the old window.

@@ -55,29 +55,40 @@ impl Ranked for Certificate {
     }
 }
 
-/// All that a guard remembers of a window. Neither a rollback nor a bought block undoes it.
+/// All that a guard remembers of a window. Only a rival chain on the ledger undoes it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Pick<C> {
     stage: Stage,
     certificate: C,
 }
 
+/// A closed head at one tip, as the rule sees it.
+pub(crate) struct Moment {
+    pub blocks_left: u64,
+    /// That of the ledger's certificate.
+    pub to_beat: Rank,
+    /// The guard can pay for one contest only, and a higher certificate may yet come.
+    pub keeps_its_fee: bool,
+}
+
 /// The pick to remember, and the certificate to contest with in the next block.
 ///
-/// `accepts` says whether the ledger would take a contest. For `own`, see [`crate::Knowledge`].
+/// `accepts` says whether the ledger would take a contest, and `highest` is the guard's highest
+/// certificate of which that is true.
 pub(crate) fn decide<C: Ranked>(
     mut pick: Option<Pick<C>>,
-    blocks_left: u64,
-    (best, own): (Option<&C>, Option<&C>),
+    Moment { blocks_left, to_beat, keeps_its_fee }: Moment,
+    highest: Option<&C>,
     accepts: impl Fn(&C) -> bool,
 ) -> (Option<Pick<C>>, Option<C>) {
     let stage = Stage::at(blocks_left);
     if mutant("stages-come-again") {
         pick.iter_mut().for_each(|it| it.stage = it.stage.min(stage));
     }
-    let highest = best.into_iter().chain(own).find(|it| accepts(it));
+    // The ledger holds a rival of such a pick. It has cost no fee, so it uses up no stage.
+    pick.take_if(|it| it.certificate.rank() > to_beat && !accepts(&it.certificate));
     let may_pick = |new: &&C| match &pick {
-        _ if stage == Stage::AfterClose && mutant("no-first-stage") => false,
+        _ if stage == Stage::AfterClose && (keeps_its_fee || mutant("no-first-stage")) => false,
         None => true,
         Some(last) => {
             (stage > last.stage || mutant("any-number-of-picks"))
@@ -95,8 +106,7 @@ pub(crate) fn decide<C: Ranked>(
     let offer = pick.as_ref().and_then(|Pick { certificate: picked, .. }| match accepts(picked) {
         true if mutant("offer-the-newest") => highest,
         true => Some(picked),
-        // The ledger refuses the pick but takes a lower one, so it has a rival of the pick.
-        false => own.filter(|own| own.rank() < picked.rank() && accepts(own)),
+        false => None,
     });
     let offer = offer.cloned();
     (pick, offer)

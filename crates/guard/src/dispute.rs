@@ -7,7 +7,7 @@ use headwater_format::{Certificate, FuelEntry, HeadView, Manifest, Operation, Ph
 use headwater_mutants::mutant;
 
 use crate::Context;
-use crate::contest::{self, Pick};
+use crate::contest::{self, Moment, Pick};
 use crate::fuel::{ExitFuel, cover, dispute_fee, spend, total};
 use crate::offering::{Job, Offering};
 use crate::staying::Staying;
@@ -16,6 +16,8 @@ use crate::staying::Staying;
 pub(crate) struct Disputes {
     /// It outlasts an erased close too, as the contest that was signed for it can still be replayed.
     pick: Option<Pick<Certificate>>,
+    /// See [`crate::Guard::expecting_higher`].
+    pub expects_higher: bool,
     pub staying: Staying,
 }
 
@@ -55,8 +57,14 @@ impl Disputes {
             Phase::Closed { .. } if mutant("no-contest") => None,
             // It may take the last fee: `Settle` has no deadline, and anyone can pay for that.
             Phase::Closed { blocks_left, .. } => {
-                let (known, accepts) = ((knows.best, knows.own), |it: &_| on_ledger.accepts(it));
-                let (pick, offer) = contest::decide(self.pick.take(), blocks_left, known, accepts);
+                let is_short = total(&context.view.fuel) / 2 < context.fees.dispute_fee;
+                let moment = Moment {
+                    blocks_left,
+                    to_beat: on_ledger.certificate.rank(),
+                    keeps_its_fee: self.expects_higher && is_short,
+                };
+                let accepts = |it: &_| on_ledger.accepts(it);
+                let (pick, offer) = contest::decide(self.pick.take(), moment, higher, accepts);
                 self.pick = pick;
                 offer.map(|certificate| Operation::Contest { certificate })
             }

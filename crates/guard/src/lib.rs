@@ -46,6 +46,7 @@ pub struct Knowledge<'a> {
     pub best: Option<&'a Certificate>,
     /// The highest that the owner had before the close, or has from its own disk, group or
     /// watchtower. It is the fallback for when the ledger refuses `best`, which may be of a rival chain.
+    /// `exit` keeps all that it has verified, and gives the highest that the ledger accepts.
     pub own: Option<&'a Certificate>,
     /// Certificate 0, to open the head again if its opening is erased. While `best` is number 0,
     /// that will do.
@@ -219,6 +220,13 @@ impl Guard {
     /// For a member whose log says that it has owed the ledger a header.
     pub fn having_owed_a_header(self, may_have_borrowed: bool) -> Self {
         Self { may_have_borrowed, ..self }
+    }
+
+    /// For an owner that holds no reserve, and may yet be shown a higher certificate. The guard then
+    /// keeps its last fee until the window's run begins, so that no decoy can take it before.
+    pub fn expecting_higher(mut self, expects_higher: bool) -> Self {
+        self.disputes.expects_higher = expects_higher;
+        self
     }
 
     /// The guard then sets fuel aside for its fee, and announces it once a header names it.

@@ -1,7 +1,6 @@
 //! Leaving a head with no node: what an exit will do, and doing it.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
 use crate::follow::{Leaving, keep_guard};
-use crate::{Best, KnownManifest, describe};
+use crate::{Best, KnownManifest, Verified, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
     A deposit to it can be recovered after its deadline";
@@ -33,6 +32,7 @@ pub struct Exit {
     fuel: SecretKey,
     ledger: LedgerClient,
     leaving: Leaving,
+    expects_higher: bool,
     has_seen_close: AtomicBool,
 }
 
@@ -102,7 +102,8 @@ impl Exit {
             closer,
             fuel,
             ledger,
-            leaving: Leaving { own: None, closes_from: Some(0) },
+            leaving: Leaving { verified: None, closes_from: Some(0) },
+            expects_higher: false,
             has_seen_close: false.into(),
         })
     }
@@ -119,10 +120,15 @@ impl Exit {
         self
     }
 
-    /// For when the ledger refuses the best certificate, which a source may have shown from a rival chain.
-    pub fn falling_back_on(mut self, own: Arc<Certificate>) -> Self {
-        self.leaving.own = Some(own);
+    /// For when the ledger refuses the best certificate, which may be of a rival chain.
+    pub fn falling_back_on(mut self, verified: watch::Receiver<Verified>) -> Self {
+        self.leaving.verified = Some(verified);
         self
+    }
+
+    /// See [`Guard::expecting_higher`].
+    pub fn expecting_higher(self, expects_higher: bool) -> Self {
+        Self { expects_higher, ..self }
     }
 
     fn views(&self) -> Views {
@@ -162,7 +168,8 @@ impl Exit {
             Manifest::clone(&self.manifest.get()),
             self.fuel.clone(),
             Some(self.closer.clone()),
-        );
+        )
+        .expecting_higher(self.expects_higher);
         let mut tip = None;
         let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
             let best = best.borrow().clone().expect("an exit starts with a certificate");
@@ -214,7 +221,11 @@ impl Exit {
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
         self.manifest.on_view(view);
         let (on_ledger, manifest) = (view.head.as_ref()?, self.manifest.get());
-        let higher = self.leaving.knowledge(view, Some(best)).highest_accepted(on_ledger);
+        let fallback = self.leaving.fallback(view);
+        let higher = self
+            .leaving
+            .knowledge(view, Some(best), fallback.as_deref())
+            .highest_accepted(on_ledger);
         let theirs = &on_ledger.certificate.header;
         let highest = higher.map_or(theirs, |it| &it.header);
         let (header, steps, blocks_until_paid) = match on_ledger.phase {

@@ -12,23 +12,33 @@ use crate::KnownManifest;
 /// The highest verified certificate so far.
 pub type Best = Option<Arc<Certificate>>;
 
+/// Every verified certificate so far, the highest first.
+pub type Verified = Vec<Arc<Certificate>>;
+
 /// What `exit` goes by, and a watchtower has no use for.
 #[derive(Default)]
 pub(crate) struct Leaving {
-    /// The highest in the firm's own files, as [`Knowledge::own`].
-    pub own: Option<Arc<Certificate>>,
+    /// Those to fall back on, if the ledger refuses the best.
+    pub verified: Option<watch::Receiver<Verified>>,
     /// It closes an open head, if that would be on this snapshot or a later one.
     pub closes_from: Option<u64>,
 }
 
 impl Leaving {
+    /// The highest that the ledger accepts, as [`Knowledge::own`].
+    pub fn fallback(&self, view: &HeadView) -> Best {
+        let (head, verified) = (view.head.as_ref()?, self.verified.as_ref()?.borrow());
+        let mut higher = verified.iter().take_while(|it| it.rank() > head.certificate.rank());
+        higher.find(|it| head.accepts(it)).cloned()
+    }
+
     pub fn knowledge<'a>(
-        &'a self,
+        &self,
         view: &HeadView,
         best: Option<&'a Certificate>,
+        own: Option<&'a Certificate>,
     ) -> Knowledge<'a> {
-        let knows =
-            Knowledge { own: self.own.as_deref(), ..Knowledge::of_certificate(best, false) };
+        let knows = Knowledge { own, ..Knowledge::of_certificate(best, false) };
         let closing = view.head.as_ref().zip(self.closes_from).is_some_and(|(head, least)| {
             knows.highest_accepted(head).unwrap_or(&head.certificate).number() >= least
         });
@@ -69,7 +79,9 @@ pub(crate) async fn keep_guard<T>(
         }
         view = loop {
             let certificate = best.borrow_and_update().clone();
-            for transfer in guard.offers(&view, &leaving.knowledge(&view, certificate.as_deref())) {
+            let fallback = leaving.fallback(&view);
+            let (highest, own) = (certificate.as_deref(), fallback.as_deref());
+            for transfer in guard.offers(&view, &leaving.knowledge(&view, highest, own)) {
                 offers.send(transfer);
             }
             tokio::select! {

@@ -14,7 +14,7 @@ pub use crate::known::KnownManifest;
 pub use client::{Connection, TowerClient};
 pub use early_guard::guard_early;
 pub use exit::{Exit, Forecast, Step};
-pub use follow::{Best, describe, guard_alone};
+pub use follow::{Best, Verified, describe, guard_alone};
 pub use sentry::TowerStatus;
 pub use tower::{Tower, TowerConfig};
 pub use vault::stored_certificate;

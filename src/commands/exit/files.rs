@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{ExitKit, UNREAD_KIT_FILE, read_json};
 use headwater_format::{Certificate, Manifest};
-use headwater_guard::supersedes;
+use headwater_guard::{Unwanted, supersedes};
 use headwater_node::read_log;
-use headwater_tower::{Best, KnownManifest, stored_certificate};
+use headwater_tower::{Best, KnownManifest, Verified, stored_certificate};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -31,7 +31,7 @@ enum Kit {
     Damaged(anyhow::Error, Option<Manifest>),
 }
 
-/// Clones share the certificate.
+/// Clones share the certificates.
 #[derive(Clone)]
 pub struct Found {
     /// A kit may be another member's, so only the ledger is believed about any after the first.
@@ -39,6 +39,8 @@ pub struct Found {
     /// The latest that a kit claims.
     pub claimed: Manifest,
     pub best: watch::Sender<Best>,
+    /// The ledger may refuse `best` and any number of the next, if they are of a rival chain.
+    pub verified: watch::Sender<Verified>,
     /// Of manifests that the ledger has yet to vouch for.
     waiting: watch::Sender<Vec<Certificate>>,
 }
@@ -67,9 +69,9 @@ impl Found {
         let Some(claimed) = latest.cloned().or(fallback) else {
             bail!("{NO_KIT}: {}", troubles.join("; "));
         };
-        let (manifest, (best, waiting)) =
+        let (manifest, (best, verified, waiting)) =
             (KnownManifest::new(claimed.first().clone()), <_>::default());
-        let found = Self { manifest, claimed, best, waiting };
+        let found = Self { manifest, claimed, best, verified, waiting };
         for (kit, path) in sound {
             ensure!(
                 kit.manifest.head_id() == found.claimed.head_id(),
@@ -117,12 +119,27 @@ impl Found {
         let mut is_higher = Ok(false);
         self.best.send_if_modified(|best| {
             is_higher = supersedes(&certificate, best.as_deref(), &manifest);
+            let certificate = Arc::new(certificate);
             if is_higher == Ok(true) {
-                *best = Some(Arc::new(certificate));
+                *best = Some(certificate.clone());
             }
-            is_higher == Ok(true)
+            // A lower one wakes the guard too, as it may be the one that the ledger accepts.
+            matches!(is_higher, Ok(_) | Err(Unwanted::Forked(_))) && self.keep(certificate)
         });
         Ok(is_higher?)
+    }
+
+    /// Returns whether it is new. A liar can add only headers that every member has signed.
+    fn keep(&self, new: Arc<Certificate>) -> bool {
+        self.verified.send_if_modified(|all| {
+            let end = all.partition_point(|it| it.rank() >= new.rank());
+            let mut equals = all[..end].iter().rev().take_while(|it| it.rank() == new.rank());
+            let is_new = equals.all(|it| (&it.header, &it.unpaid) != (&new.header, &new.unpaid));
+            if is_new {
+                all.insert(end, new);
+            }
+            is_new
+        })
     }
 
     fn take_late(&self, kits: Receiver<(PathBuf, Kit)>) {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::read_key;
-use headwater_format::{Certificate, Sum};
+use headwater_format::{Certificate, RUN_BEGINS_AT, Sum};
 use headwater_tower::{Exit, Forecast, Step};
 use serde_json::json;
 use tokio::sync::watch;
@@ -72,11 +72,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let exit =
             if args.yes { exit.closing_from(args.least_snapshot) } else { exit.without_closing() };
         let known = exit.manifest();
+        // A file that could not be read may be read later, and is then as good as a source.
+        let expects_higher = search.has_sources() || !unread.is_empty();
         let mut troubles = Vec::from_iter(unread.into_iter().chain(search.learn(&known)?));
-        let exit = exit.falling_back_on(search.best());
+        let exit = exit.falling_back_on(search.verified()).expecting_higher(expects_higher);
         troubles.extend(search.ask().await);
         let forecast = exit.forecast(&search.best()).await?;
-        let warnings = [troubles.clone(), warnings(&forecast, &search.best())].concat();
+        let mut warnings = [troubles.clone(), warnings(&forecast, &search.best())].concat();
+        warnings.extend(one_contest_only(&forecast).filter(|_| expects_higher));
         let plan = plan(&forecast, &warnings);
         let is_recent_enough = || {
             ensure!(
@@ -178,6 +181,21 @@ fn warnings(forecast: &Forecast, best: &Certificate) -> Vec<String> {
         warnings.push(fuel_advice(forecast));
     }
     warnings
+}
+
+/// The guard then waits, and whoever runs the command must not take that for a hang.
+fn one_contest_only(forecast: &Forecast) -> Option<String> {
+    let fee = forecast.fees.checked_div(forecast.steps.len() as u64)?;
+    let for_contests = forecast
+        .fuel
+        .checked_div(fee)?
+        .checked_sub(forecast.steps.contains(&Step::Close).into())?;
+    (forecast.blocks_until_paid > RUN_BEGINS_AT + 1 && for_contests == 1).then(|| {
+        format!(
+            "the fuel can pay for one contest only. As a newer certificate may still come, the \
+             command keeps that fee until {RUN_BEGINS_AT} blocks are left: leave it running, or fund the fuel key"
+        )
+    })
 }
 
 fn fuel_advice(forecast: &Forecast) -> String {

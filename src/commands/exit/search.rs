@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use headwater_client::Client;
 use headwater_format::{Certificate, Manifest, pace_ms};
 use headwater_http::{ServiceUrl, Token};
-use headwater_tower::{Best, Forecast, KnownManifest, TowerClient};
+use headwater_tower::{Best, Forecast, KnownManifest, TowerClient, Verified};
 use tokio::sync::watch;
 
 use super::files::Found;
@@ -107,6 +107,14 @@ impl Search {
 
     pub fn subscribe(&self) -> watch::Receiver<Best> {
         self.found.best.subscribe()
+    }
+
+    pub fn verified(&self) -> watch::Receiver<Verified> {
+        self.found.verified.subscribe()
+    }
+
+    pub fn has_sources(&self) -> bool {
+        !self.sources.is_empty()
     }
 
     /// Asks every source at once, and returns what went wrong.

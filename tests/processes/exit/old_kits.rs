@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use headwater_format::Header;
+use tokio::sync::watch;
 
 use super::*;
 use crate::support::BINARY;
@@ -30,12 +31,27 @@ async fn outcome_of(stage: &Stage, arguments: &str) -> Result<(Option<i32>, Valu
 
 /// Gives the option that asks it.
 async fn source_of(kit: ExitKit) -> Result<String> {
+    source_that(move || kit.clone()).await
+}
+
+async fn source_that(
+    shows: impl Fn() -> ExitKit + Clone + Send + Sync + 'static,
+) -> Result<String> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let ask = format!("--ask-node http://{},token", listener.local_addr()?);
-    let answer = axum::routing::get(async move || axum::Json(kit.clone()));
+    let answer = axum::routing::get(async move || axum::Json(shows()));
     let source = axum::Router::new().route("/v1/exit-kit", answer);
     tokio::spawn(axum::serve(listener, source).into_future());
     Ok(ask)
+}
+
+/// As if every member had signed `header` under that number.
+fn kit_of(stage: &Stage, header: &Header, number: u64) -> Result<ExitKit> {
+    let (plan, header) = (stage.devnet.plan(), Header { number, ..header.clone() });
+    let signer = |member| &plan.member(MemberId { head: 0, member }).head_key;
+    let signatures = (0..3).map(|member| header.signed_by(signer(member))).collect();
+    let certificate = Certificate { header, signatures, unpaid: Vec::new() };
+    ExitKit::of(&plan.manifests[0], certificate).context("no kit")
 }
 
 /// The cheat has closed with that kit's certificate, in the newest of the blocks made by hand.
@@ -131,21 +147,50 @@ async fn an_exit_keeps_a_certificate_that_a_rollback_takes_off_the_ledger() -> R
     Ok(())
 }
 
-/// The member once signed another chain, and lost its disk. The ledger no longer takes that chain.
 #[tokio::test]
-async fn a_source_hides_no_kit_behind_a_rival_that_the_ledger_refuses() -> Result<()> {
+async fn a_decoy_does_not_take_the_second_of_the_two_fees_that_an_exit_asks_for() -> Result<()> {
     let (stage, _) = paid_between_two_kits().await?;
-    let plan = stage.devnet.plan();
-    let header = Header { number: 1_000_000, ..Header::first(&plan.manifests[0]) };
-    let signer = |member| &plan.member(MemberId { head: 0, member }).head_key;
-    let signatures = (0..3).map(|member| header.signed_by(signer(member))).collect();
-    let rival = Certificate { header, signatures, unpaid: Vec::new() };
-    let ask = source_of(ExitKit::of(&plan.manifests[0], rival).context("no kit")?).await?;
-    let old = ExitKit::read(&stage.devnet.folder(HONEST).join("old.json"))?;
-    stage.devnet.close_with(CHEAT, old.certificate).await?;
+    let (net, folder, fuel) = (&stage.devnet, stage.devnet.folder(HONEST), SecretKey::generate());
+    std::fs::remove_file(folder.join("fuel.key"))?;
+    write_key(&folder.join("fuel.key"), &fuel)?;
+    let fees = 2 * net.plan().spec.terms.dispute_fee;
+    net.ledger_admin()?.faucet(&[Entry::new(fees, Address::owner_only(fuel.public()))]).await?;
+    let (old, new) = (ExitKit::read(&folder.join("old.json"))?, folder.join("new.json"));
+    let decoy = kit_of(&stage, &old.certificate.header, 1000)?;
+    let paying = kit_of(&stage, &ExitKit::read(&new)?.certificate.header, 2000)?;
+
+    let (shown, asked) = (watch::Sender::new(old), watch::Sender::new(0));
+    let (kit, count) = (shown.clone(), asked.clone());
+    let ask = source_that(move || {
+        count.send_modify(|it| *it += 1);
+        kit.borrow().clone()
+    });
+    let ask = ask.await?.replace(",token", &format!(",{}/token", folder.display()));
+    let exit = start_exit(&stage, &format!("--yes {ask}")).await;
+    stage.wait_for_dispute(0).await?;
+    for kit in [decoy, paying] {
+        shown.send_replace(kit);
+        let enough = *asked.borrow() + 10;
+        asked.subscribe().wait_for(|it| *it >= enough).await?;
+    }
+    stage.wait_for_contest_in_the_run(2000).await?;
+    wait_for_log(&exit, "keeps that fee").await;
+    Ok(())
+}
+
+/// The member once signed another chain, and lost its disk. The ledger no longer takes that chain.
+/// `arguments` gets the options that ask a source of that chain, and one of `new.json`.
+async fn is_paid_despite_a_rival(arguments: fn(&str, &str) -> String) -> Result<()> {
+    let (stage, _) = paid_between_two_kits().await?;
+    let folder = stage.devnet.folder(HONEST);
+    let rival = kit_of(&stage, &Header::first(&stage.devnet.plan().manifests[0]), 1_000_000)?;
+    rival.write(&folder.join("rival.json"))?;
+    let of_new = source_of(ExitKit::read(&folder.join("new.json"))?).await?;
+    let arguments = arguments(&source_of(rival).await?, &of_new);
+    stage.devnet.close_with(CHEAT, ExitKit::read(&folder.join("old.json"))?.certificate).await?;
     stage.wait_for_dispute(0).await?;
 
-    let exit = format!("exit new.json {EXIT} {ask}");
+    let exit = format!("exit {arguments} {EXIT}");
     let forecast = stage.result_of(&format!("{exit} --dry-run")).await?;
     let hurry = async {
         let blocks_left = |head: &HeadStatus| head.blocks_left.is_some_and(|it| it < 880);
@@ -156,4 +201,19 @@ async fn a_source_hides_no_kit_behind_a_rival_that_the_ledger_refuses() -> Resul
     assert_eq!(paid["amount"], PAYMENT.to_string());
     assert_eq!(forecast["forecast"]["amount"], paid["amount"]);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_source_hides_no_kit_behind_a_rival_that_the_ledger_refuses() -> Result<()> {
+    is_paid_despite_a_rival(|of_rival, _| format!("new.json {of_rival}")).await
+}
+
+#[tokio::test]
+async fn a_source_hides_no_other_source_behind_a_rival_that_the_ledger_refuses() -> Result<()> {
+    is_paid_despite_a_rival(|of_rival, of_new| format!("old.json {of_rival} {of_new}")).await
+}
+
+#[tokio::test]
+async fn a_kit_hides_no_other_kit_behind_a_rival_that_the_ledger_refuses() -> Result<()> {
+    is_paid_despite_a_rival(|_, _| "rival.json new.json".into()).await
 }

@@ -14,7 +14,7 @@ use headwater_format::{RUN_BEGINS_AT, RUN_ENDS_AT, Rank, Terms};
 use headwater_ledger::Window;
 use headwater_mutants::with_mutant;
 
-use super::{LAST_STAGE_AT, Pick, Ranked, decide};
+use super::{LAST_STAGE_AT, Moment, Pick, Ranked, decide};
 use crate::RESERVE_DISPUTES;
 
 const SPARED_BLOCKS: u8 = 2;
@@ -110,6 +110,7 @@ struct Play {
     /// as the cheat can replay one that was erased.
     signed: u8,
     fees_left: u8,
+    expects_higher: bool,
     /// Whether that contest waits for the next block.
     is_offered: bool,
     /// What the promise is owed, and what has happened since.
@@ -125,6 +126,8 @@ struct Game {
     promise: Promise,
     terms: Terms,
     fees: u8,
+    /// Whether the guard keeps its last fee for the run.
+    expects_higher: bool,
     restarts: u8,
     /// Whether a rollback may put in fewer blocks than it erases.
     has_short_forks: bool,
@@ -133,7 +136,7 @@ struct Game {
 impl Game {
     fn new(promise: Promise) -> Self {
         let terms = Terms { window_blocks: MIN_WINDOW_BLOCKS, ..Terms::default() };
-        Self { promise, terms, fees: 4, restarts: 0, has_short_forks: true }
+        Self { promise, terms, fees: 4, expects_higher: false, restarts: 0, has_short_forks: true }
     }
 
     fn openings(&self) -> Vec<Play> {
@@ -146,6 +149,7 @@ impl Game {
             pick: None,
             signed: 0,
             fees_left: self.fees,
+            expects_higher: self.expects_higher,
             is_offered: false,
             owed: if self.promise == Promise::AtClose { best } else { 0 },
             was_bought: false,
@@ -289,8 +293,13 @@ impl Play {
         let on_ledger = self.tip.certificate;
         let offer;
         let accepts = |it: &u8| *it > on_ledger;
+        let moment = Moment {
+            blocks_left: self.blocks_left(),
+            to_beat: on_ledger.rank(),
+            keeps_its_fee: self.expects_higher && self.fees_left < 2,
+        };
         (self.pick, offer) =
-            decide(self.pick, self.blocks_left(), (Some(&self.best), None), accepts);
+            decide(self.pick, moment, Some(&self.best).filter(|it| accepts(it)), accepts);
         if let Some(offer) = offer {
             if offer != self.signed && self.fees_left > 0 {
                 (self.signed, self.fees_left) = (offer, self.fees_left - 1);
@@ -333,6 +342,13 @@ impl Play {
 #[test]
 fn two_fees_save_what_was_known_before_the_run_from_any_cheat() {
     Game { fees: 2, ..Game::new(Promise::BeforeRun) }.assert_safe();
+}
+
+#[test]
+fn one_fee_does_that_too_if_the_guard_keeps_it_for_the_run() {
+    for fees in [1, 2] {
+        Game { fees, expects_higher: true, ..Game::new(Promise::BeforeRun) }.assert_safe();
+    }
 }
 
 #[test]

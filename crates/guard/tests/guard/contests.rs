@@ -284,3 +284,30 @@ fn a_member_falls_back_on_its_own_certificate_when_a_rival_rules_its_last_pick_o
     world.run_until(2, World::are_all_settled);
     assert_eq!(on_ledger(&world), own);
 }
+
+/// For `exit`, the fallback is whatever its sources have shown of the chain that the ledger takes.
+#[test]
+fn a_pick_that_a_rival_rules_out_earns_a_liar_no_more_contests() {
+    let mut world = World::funded(&[2]);
+    let (head, cheat) = (&mut world.heads[0], testkit::key("cheat", 0));
+    let (stale, mut other) = (head.best.clone(), head.script.clone());
+    head.script.withdraw(0, Entry::new(1, head.funds(0)));
+    let contest = Operation::Contest { certificate: head.certify() };
+    head.best = (0..2 * WINDOW).map(|_| other.certify()).last().unwrap();
+    head.leave_only(1);
+    world.close_stale(0, stale);
+    world.ledger.mine();
+    world.step();
+    world.roll_back(1, Erased::Drop);
+    world.post(&cheat, fee(), contest);
+    world.ledger.mine();
+
+    let left = blocks_left(&world);
+    let has_contest = |_: &u64| {
+        let (shown, before) = (world.heads[0].script.certify(), on_ledger(&world));
+        world.heads[0].members[1].own = Some(shown);
+        world.step();
+        on_ledger(&world) != before
+    };
+    assert_eq!(Vec::from_iter((1..=left).rev().filter(has_contest)), [left, 26, 13, 3]);
+}
