@@ -12,7 +12,7 @@ A model tester has tried each of the first fixes. Nobody has tried what those te
 
 | Part | Untried |
 |---|---|
-| Contests | Windows that wait at 27 blocks left and at their end; `exit`'s fall-backs and its last fees; any of it with an amendment. Nothing tells a guard that its ledger is still of 0.9.0. |
+| Contests | Windows that wait at 27 blocks left and at their end; `exit`'s fall-backs and its last fees; any of it with an amendment. A pick that a rival chain rules out is made anew: the search has no rivals, so that rule has no mutant. Nothing tells a guard that its ledger is still of 0.9.0. |
 | The stay | All of it. Its simulator has no store, assets, lists, offers, floods or leavers, and has had under 900 seeds. |
 | Setting up | `configure` with an https ledger, and staging a watchtower that runs from a file. The systemd units still need edits. A group's set-up with an offline deposit takes 15 commands. |
 | `ledger pay` | Floods, a ledger of 0.9.0, and `--old-fuel` after an amendment or a rollback. Its rule has a mutant in the ledger's tests, and none in the simulator. Plain amounts can still empty a watchtower's key. |
