@@ -61,7 +61,8 @@ struct Settings {
     listen: SocketAddr,
     token_file: Option<PathBuf>,
     tls: Option<TlsFiles>,
-    ledger: LedgerClient,
+    /// Its error waits, so that the manifest and the fuel key can be read without it.
+    ledger: Result<LedgerClient>,
 }
 
 #[serde_as]
@@ -84,7 +85,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         out,
         || read_key(&args.settings()?.fuel_key),
         || match crate::arguments::is_trial() {
-            true => check_start(&args.settings()?).map(|()| None),
+            true => check_start(args.settings()?).map(|()| None),
             false => watch(args.settings()?, out),
         },
     )
@@ -104,7 +105,7 @@ impl Args {
             listen: self.listen,
             token_file: self.token_file.clone(),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
-            ledger: self.ledger.client()?,
+            ledger: self.ledger.client(),
         })
     }
 }
@@ -123,15 +124,16 @@ impl Settings {
             listen: file.listen,
             token_file: file.token_file.map(|it| folder.join(it)),
             tls: file.tls,
-            ledger: ledger.with_context(|| format!("{}: `ledger`", path.display()))?,
+            ledger: ledger.with_context(|| format!("{}: `ledger`", path.display())),
         })
     }
 }
 
 /// Reads all that a start needs from outside the data folder. It is safe beside a running watchtower.
-fn check_start(args: &Settings) -> Result<()> {
+fn check_start(args: Settings) -> Result<()> {
     read_manifest(&args.manifest)?;
     read_key(&args.fuel_key)?;
+    args.ledger?;
     args.token_file.as_deref().map(Token::read).transpose()?;
     Listener::check(args.listen, args.tls.as_ref())?;
     may_listen(args.listen)
@@ -141,7 +143,7 @@ fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
     let runtime = tokio::runtime::Runtime::new()?;
     let shutdown = runtime.block_on(async { super::stop_signal() })?;
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
-    let (head, ledger) = (manifest.head_id(), args.ledger);
+    let (head, ledger) = (manifest.head_id(), args.ledger?);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
     let release = headwater_node::release();
     if let Some(program) =
