@@ -1,6 +1,6 @@
 # A paid id reads `cancelled` after two books are joined
 
-**Fixed in 0.10.0.**
+**Fixed in 0.10.0, but the fix's cost is an open bug.**
 
 **Found by** the lead, a model, in the last sweep of the wallets' simulator, after the product was frozen. It has not been shown on real processes.
 
@@ -19,10 +19,14 @@ In a second world, a thief had adopted and ended ids, and the head had settled. 
 | All that are not disowned | Kept. To that command a joined account and a thief's own book look alike. |
 
 **Cost.** A thief with the book's key can pay under an id in a book of its own, wait until the firm cancels that id, and adopt its book. New journals then say `stopped` for `cancelled`, until that adoption is disowned.
+0.9.0 got that right, and an earlier model tester's reproduction showed the step back. It was first written into the limits of the promises, and is now a known issue, with `a_cancellation_stays_when_a_thief_adopts_its_own_older_payment`.
+
+We tried counting a stranger's payment only at a command, or at a service that does not list its book. A service whose file lacks the joined account then called a paid id `cancelled`, and its caller would pay again. So the safer answer stays.
+One lead is untried. In a true join the account's owner binds it to the book by a `Rekey`, which a mere adoption lacks. That tells the two apart unless a thief can bind its own account too.
 
 **The simulator** excuses such a `stopped` only if the payer's account is not in that wallet's file, the unpaid link lies between the payment and its adoption, and the link's book had been begun before that adoption.
 Our first excuse lacked the last two conditions, and the mutant `wallet-believes-an-early-stop` went unnoticed under it.
 
 **Mutants.** With this rule, `wallet-orders-books-by-adoption` and `wallet-misses-a-completion` no longer give a false ending, but a needless `stopped`. Their stories sent the very order, which is `saved` either way. They now only look, and notice the loss as one of W3.
 
-**Tests.** `no_unpaid_ending_is_told_beside_an_older_payment` runs seeds 72053064 and 72102924, also without the rule. `a_command_tells_no_cancellation_beside_an_older_payment_in_a_book_that_was_joined_later` is the story.
+**Tests.** `no_unpaid_ending_is_told_beside_an_older_payment` runs seeds 72053064 and 72102924, also without the rule. `no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_later` is the story.

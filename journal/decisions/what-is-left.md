@@ -20,6 +20,7 @@ A model tester has tried each of the first fixes. Nobody has tried what those te
 | Wallets | `init --after` with no room for a record, or two owners who lack keys; a lasting pair of 0.9.0 and this release; lags across a take-over. |
 | Operators' orders | Slow disks, and `Headwater-Clock` behind a real balancer. |
 | The status | A leaving group, overload and limited tokens. In a slow head, `/readyz` now fails after 5 s of a stall, and not 1 s. A new leader shows "Saving" for 2 s there. |
+| The checker | It collapsed once more beside other tests, at a load of 160. Its own loop, which runs every proxy, recorded nothing for up to 4.7 s at a time, and all links and the ledger timed out together. |
 | Threads | Their cost to the main job, and the mass exit on real processes, which may now need 31,000 of 32,768 process ids. |
 | Checks that changed, with no second reader | The simulator lets a replacement with no seat refuse a close. `bench::small_copies` gives a late run more time. |
 

@@ -181,10 +181,10 @@ fn a_copy_in_a_joined_book_does_not_read_saved() {
     assert_needs("wallet-believes-a-copy-in-another-book", Promise::W2, story, is_in_doubt);
 }
 
-/// Only the book tells the command of the side account, which a thief's book could be as well.
+/// Only the book tells the wallet of the side account, which a thief's book could be as well.
 #[test]
-fn a_command_tells_no_cancellation_beside_an_older_payment_in_a_book_that_was_joined_later() {
-    let story = |seed| {
+fn no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_later() {
+    let story = |seed, role| {
         let mut world = World::scripted(seed, true)?;
         world.invoice("rent", 5);
         world.start(0, Role::Service, vec![account(SIDE)]);
@@ -195,11 +195,33 @@ fn a_command_tells_no_cancellation_beside_an_older_payment_in_a_book_that_was_jo
         world.link_as_thief(book, Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
         world.rekey(SIDE, Some(book))?;
         world.serve(0)?;
-        world.start(1, Role::Command, vec![account(MAIN)]);
+        world.start(1, role, vec![account(MAIN)]);
         world.wait(2)?;
         world.look(1, "rent")
     };
-    assert_needs("wallet-hides-an-older-payment", Promise::W2, story, is_in_doubt);
+    for role in [Role::Command, Role::Service] {
+        let story = |seed| story(seed, role);
+        assert_needs("wallet-hides-an-older-payment", Promise::W2, story, is_in_doubt);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a thief's adopted payment stops a cancelled id")]
+fn a_cancellation_stays_when_a_thief_adopts_its_own_older_payment() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        let of = Scope { head: world.head.id, account: outsider("planter") };
+        world.plant("rent")?;
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
+        world.serve(1)?;
+        world.look_with_date(1, "rent")
+    };
+    let is_stopped = (0..SEEDS).any(|seed| is_in_doubt(&story(seed).unwrap()));
+    assert!(!is_stopped, "known issue: a thief's adopted payment stops a cancelled id");
+    assert_always(story, has_ended(Unpaid::Cancelled));
 }
 
 #[test]
