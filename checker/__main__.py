@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import shutil
@@ -12,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .checks import judge
-from .harness.cluster import DUST_ENTRIES, Plan
+from .harness.cluster import BLOCK_MS, DUST_ENTRIES, Plan
 from .harness.endings import ENDINGS, GROUP_ENDING, JOINERS_ENDING, LIARS_ENDINGS
 from .harness.faults import ALL_FAULTS
 from .harness.hosts import prepare
@@ -21,11 +22,15 @@ from .record import load
 from .summary import coverage, symptoms
 
 SHOWN_PER_CHECK = 3
+NO_STAY = (GROUP_ENDING, JOINERS_ENDING)
 
 
 def check(folder: Path) -> bool:
+    # The collector would go through millions of live events again and again.
+    gc.disable()
     record = load(folder)
     violations = judge(record)
+    gc.enable()
     lines = [f"{'FAILED' if violations else 'passed'}: {folder}", f"  {json.dumps(coverage(record))}"]
     for name, found in violations.items():
         lines += [f"  {name}: {len(found)} violations", *(f"    {line}" for line in found[:SHOWN_PER_CHECK])]
@@ -68,6 +73,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
     running.add_argument("--history-mib", type=int, help="instead of the seed's")
     running.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
+    running.add_argument("--block-ms", type=int, default=BLOCK_MS, help="longer, so that leases outlast a busy checker")
     running.add_argument("--dust-entries", type=int, default=DUST_ENTRIES, help="idle entries, for larger checkpoints")
     running.add_argument("--groups", type=int, default=0, help="how many members are groups of three")
     running.add_argument("--object-store", action="store_true", help="members move their history to a folder")
@@ -77,6 +83,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--lose-journals", action="store_true", help="mishandle wallets' journals, and change keys")
     running.add_argument("--market", action="store_true", help="two more firms swap and reserve, in several assets")
     running.add_argument("--amend", action="store_true", help="members join, leave and get new keys")
+    running.add_argument("--stay", action="store_true", help="members vanish, and the others go on without them")
     running.add_argument("--liar", type=Path, metavar="PROGRAM", help="member 1 lies, by this build of checker/liar")
     running.add_argument("--liars", type=int, default=1, help="with --liar, so many members from 1 on lie at once")
     running.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
@@ -99,6 +106,8 @@ def parse() -> argparse.Namespace:
     if arguments.command == "run":
         if arguments.upgrade_from and (arguments.market or arguments.amend or arguments.liar):
             parser.error("an older release takes no --market, --amend or --liar")
+        if arguments.stay and (arguments.market or arguments.amend or arguments.liar or arguments.ending in NO_STAY):
+            parser.error(f"--stay takes no --market, --amend or --liar, and none of the endings {NO_STAY}")
         if (arguments.liar or arguments.ending in LIARS_ENDINGS) and not (arguments.liar and arguments.liar.is_file()):
             parser.error("give --liar the program from `cargo build --release --example liar`")
         if arguments.liar and (arguments.members or 2) <= arguments.groups + arguments.liars:
@@ -117,6 +126,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         history_mib=arguments.history_mib or plan.history_mib,
         least_faults=arguments.least_faults,
         crowd_per_s=arguments.crowd_per_s,
+        block_ms=arguments.block_ms,
         dust_entries=arguments.dust_entries,
         object_store=arguments.object_store,
         relays=arguments.relay,
@@ -124,6 +134,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         loses_journals=arguments.lose_journals,
         market=arguments.market,
         amends=arguments.amend or plan.ending == JOINERS_ENDING,
+        stays=arguments.stay,
         liar_binary=arguments.liar and str(arguments.liar.resolve()),
         liars=arguments.liars,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),

@@ -23,6 +23,7 @@ COUNTED = (
     "wallet_fault",
     "history_copy",
     "upgrade",
+    "stay",
     "trade_order",
     "offers",
     "incoming",

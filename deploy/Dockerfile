@@ -1,5 +1,5 @@
 # From the repository's root:  docker build -f deploy/Dockerfile -t headwater .
-# docs/join.md shows how to run it.
+# docs/operate/join.md shows how to run it.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

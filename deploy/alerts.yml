@@ -1,5 +1,5 @@
 # Sample Prometheus rules for the jobs "headwater", "headwater-wallet" and "headwater-tower".
-# They suit any block time. docs/monitoring.md says what to do about each.
+# They suit any block time. docs/operate/alerts.md says what to do about each.
 groups:
   - name: headwater
     interval: 5s
@@ -12,7 +12,7 @@ groups:
           summary: The member does not answer. Without it the head cannot save.
 
       - alert: HeadwaterStalled
-        expr: headwater_stall_seconds > 15 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
+        expr: headwater_stall_seconds > 15 unless ignoring (condition) headwater_condition{condition=~"closing|settled|paid_out"} == 1
         labels: { severity: page }
         annotations:
           summary: Work has waited for {{ $value | humanizeDuration }}.
@@ -24,14 +24,14 @@ groups:
           summary: The head waits for {{ $labels.name }}.
 
       - alert: HeadwaterPeerUnreachable
-        expr: (headwater_unreachable * ignoring (name) group_left (name) headwater_member_name) == 1 unless ignoring (member, name, condition) headwater_condition{condition=~"closing|settled"} == 1
+        expr: (headwater_unreachable * ignoring (name) group_left (name) headwater_member_name) == 1 unless ignoring (member, name, condition) headwater_condition{condition=~"closing|settled|paid_out"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
           summary: There is no link to {{ $labels.name }}.
 
       - alert: HeadwaterNoSlack
-        expr: headwater_group_slack == 0 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        expr: headwater_group_slack == 0 unless ignoring (condition) headwater_condition{condition=~"settled|paid_out"} == 1
         for: 1m
         labels: { severity: page }
         annotations:
@@ -45,7 +45,7 @@ groups:
           summary: Node {{ $labels.node }} is unreachable, or would make a poor leader. Its status says why.
 
       - alert: HeadwaterWatchtowerOut
-        expr: headwater_group_tower_out == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        expr: headwater_group_tower_out == 1 unless ignoring (condition) headwater_condition{condition=~"settled|paid_out"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
@@ -76,6 +76,18 @@ groups:
         annotations:
           summary: The head is closing. Keep the member or its watchtower running until it settles.
 
+      - alert: HeadwaterStayNeedsOrder
+        expr: headwater_stay_needs_order == 1
+        labels: { severity: page }
+        annotations:
+          summary: Other members want to go on with this one. Unless you order that stay within the window, the head ends.
+
+      - alert: HeadwaterStayAtRisk
+        expr: headwater_stay_orders_missing > 0 and headwater_window_blocks_left < 26
+        labels: { severity: page }
+        annotations:
+          summary: The window is running out, and {{ $value }} of the stayers have not ordered the stay. The status says which.
+
       - record: headwater:starting_since:timestamp
         expr: |
           (headwater:starting_since:timestamp or timestamp(headwater_stall_seconds))
@@ -96,7 +108,7 @@ groups:
           summary: The member has no fresh view of the main ledger, so it can neither save nor contest.
 
       - alert: HeadwaterOffersFail
-        expr: headwater_ledger_offers_fail == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        expr: headwater_ledger_offers_fail == 1 unless ignoring (condition) headwater_condition{condition=~"settled|paid_out"} == 1
         for: 10s
         labels: { severity: page }
         annotations:
@@ -110,7 +122,7 @@ groups:
           summary: The fuel key has too little for deposits and withdrawals, or to see a close through.
 
       - alert: HeadwaterFuelKeyShared
-        expr: headwater_shares_fuel_key == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        expr: headwater_shares_fuel_key == 1 unless ignoring (condition) headwater_condition{condition=~"settled|paid_out"} == 1
         labels: { severity: page }
         annotations:
           summary: Another head has the same fuel key, so both count one reserve as theirs.

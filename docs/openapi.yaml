@@ -136,6 +136,7 @@ paths:
         - $ref: "#/components/parameters/address"
         - { name: subs, in: query, description: "Up to 250 numbers, with commas between them.", schema: { type: string } }
         - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/lastSaved"
       responses:
         "200":
           description: One list for each number
@@ -586,6 +587,24 @@ paths:
           description: The order is on the member's disk
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         "202":
+          description: The order is in force at this node, but a restart or one lost disk may undo it, and a group's other nodes may go on with a stay
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/stay:
+    post:
+      operationId: stay
+      summary: Close the head, and go on in it with these members
+      x-scope: admin
+      parameters:
+        [{ $ref: "#/components/parameters/given" }, { $ref: "#/components/parameters/clock" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/StayRequest" } } }
+      responses:
+        "200":
+          description: The order is on the member's disk
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        "202":
           description: The order is in force, but a restart or one lost disk may undo it
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
@@ -695,6 +714,10 @@ paths:
         - name: retry_after
           in: query
           description: Asks for frames that say when to send refused transfers again.
+          schema: { type: boolean, default: false }
+        - name: proofs
+          in: query
+          description: Asks for a frame before `saved` answers that proves them.
           schema: { type: boolean, default: false }
       responses:
         "101": { description: The WebSocket is open }
@@ -983,7 +1006,7 @@ components:
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
          old_memo, not_at_from, too_many_records, offer_needs_link, offer_interval, wrong_price, other_terms,
-         amending, history_gone]
+         amending, history_gone, payee_left, owner_left]
     ErrorBody:
       type: object
       required: [error]
@@ -1466,7 +1489,7 @@ components:
         head: { $ref: "#/components/schemas/Bytes32" }
         member: { $ref: "#/components/schemas/Count" }
         members: { $ref: "#/components/schemas/Count" }
-        condition: { type: string, enum: [recovering, opening, saving, stalled, halted, closing, settled] }
+        condition: { type: string, enum: [recovering, opening, saving, stalled, halted, closing, settled, paid_out] }
         halted: { type: [string, "null"] }
         obstacle: { type: [string, "null"] }
         waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
@@ -1556,6 +1579,31 @@ components:
             release: { type: string }
             waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
             obstacle: { type: [string, "null"] }
+        stay:
+          description: Set once a member has ordered a stay, as far as this node has heard, or the main ledger has one.
+          type: [object, "null"]
+          required: [lists, signed_by, obstacle, height]
+          properties:
+            lists:
+              type: array
+              items:
+                type: object
+                required: [stayers, ordered_by]
+                properties:
+                  stayers: { type: array, items: { $ref: "#/components/schemas/Count" } }
+                  ordered_by: { type: array, items: { $ref: "#/components/schemas/Count" } }
+            signed_by: { type: array, items: { $ref: "#/components/schemas/Count" } }
+            obstacle: { type: [string, "null"] }
+            height: { description: "The block that has the stay, final or not.", type: [integer, "null"] }
+        life:
+          description: Null until a stay has begun another.
+          type: [object, "null"]
+          required: [stays, id, first_snapshot, paid_out]
+          properties:
+            stays: { $ref: "#/components/schemas/Count" }
+            id: { $ref: "#/components/schemas/Bytes32" }
+            first_snapshot: { $ref: "#/components/schemas/Count" }
+            paid_out: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
         amendment:
           type: [object, "null"]
           required: [manifest, step, waiting_for, obstacle, refuses_transfers]
@@ -1624,7 +1672,7 @@ components:
           properties:
             situation:
               description: What the headline begins with.
-              enum: [saving, slow, refusing, held_up, out_of_reach, stalled, opening, recovering, stopped, halted, closing, paid_out, settled, joining, leaving, left]
+              enum: [saving, slow, refusing, held_up, out_of_reach, stalled, opening, recovering, stopped, halted, closing, staying, paid_out, settled, left_out, joining, leaving, left]
             awaited: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The members that the headline names. }
             wait_ms: { type: [number, "null"], description: "A read's wait and a transfer's together. With no callers, that of the head's rounds. In a stall, its length." }
             spells: { type: array, items: { type: string }, description: A sentence for each of the status's `spells`. }
@@ -1774,6 +1822,23 @@ components:
         confirm: { $ref: "#/components/schemas/Bytes32" }
         least_snapshot:
           description: The lowest snapshot to close on. Without it, a node that may lack the newest answers `confirmation_needed`.
+          $ref: "#/components/schemas/Count"
+    StayRequest:
+      type: object
+      required: [order]
+      additionalProperties: false
+      properties:
+        order:
+          description: An item of the file that `headwater stay --sign-ahead` writes.
+          type: object
+          required: [manifest, stayers, consent]
+          additionalProperties: false
+          properties:
+            manifest: { $ref: "#/components/schemas/Bytes32" }
+            stayers: { type: array, items: { type: integer, minimum: 0, maximum: 15 } }
+            consent: { type: string, pattern: "^[0-9a-f]{128}$" }
+        least_snapshot:
+          description: As for a close.
           $ref: "#/components/schemas/Count"
     Postponement:
       type: object

@@ -3,7 +3,7 @@ info:
   title: Headwater wallet API
   version: "1"
   description: >-
-    A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
+    A firm's wallet service. docs/build/wallet.md is the manual. Amounts are decimal strings. Ignore fields
     that you do not know. An order, cancellation, look-up or list with a `headwater-head` header gets 409 in any other head.
     A wallet that hands orders to its partner names the hashes of an order's tokens, with commas, in the header `headwater-ordered-with`.
     `x-scope` is the least scope that a token needs.
@@ -67,7 +67,7 @@ paths:
     get:
       operationId: incoming
       summary: List the new money in an account, oldest first. Its own change is never listed.
-      description: Where the account has former addresses, a cursor can get 409 or 410, with one to go on from in `resume_from`. After a move, a token that has not read the earlier head to its end gets such a 410 at the start.
+      description: Where the account has former addresses, a cursor can get 409 or 410, with one to go on from in `resume_from`.
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/account"
@@ -410,7 +410,7 @@ webhooks:
   incoming:
     post:
       summary: New money, posted in order until the answer is a 2xx
-      description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/wallet-incoming.md says.
+      description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/build/wallet-incoming.md says.
       security: []
       requestBody:
         content:
@@ -580,7 +580,7 @@ components:
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of, or whose ending only its `created_at` could confirm." }
         other_payments: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Up to 8 transfers by which another holder of the keys has paid under this id, besides its ending. If it is `stopped`, one may be your own. Look at them before you pay again." }
         status:
-          description: A `stopped` id is not paid from now on, but the wallet cannot tell whether it was paid before, mostly because history is gone.
+          description: A `stopped` id is not paid from now on, but the wallet cannot tell whether it was paid before, as history is gone.
           enum: [pending, saved, cancelled, failed, stopped]
         final: { type: boolean }
         from: { $ref: "#/components/schemas/Address", description: "The address that paid, which may be a former one." }
@@ -594,7 +594,7 @@ components:
         code:
           type: string
           description: >-
-            When failed, `insufficient_funds`, `expired`, `offer_gone`, `other_terms` or `head_settled`. When pending, `stalled` while no
+            When failed, `insufficient_funds`, `expired`, `offer_gone`, `other_terms`, `payee_left` or `head_settled`. When pending, `stalled` while no
             member is saving, or else the member's latest refusal, with the codes of the client API.
         message: { type: string }
         kind: { $ref: "#/components/schemas/Kind" }
@@ -675,7 +675,7 @@ components:
       type: object
       required: [kind, amount, balance, id, parties, reference, transfer, snapshot, time]
       properties:
-        kind: { enum: [deposit, received, moved, paid, withdrawn, offered, returned] }
+        kind: { enum: [deposit, received, moved, paid, withdrawn, offered, returned, paid_out] }
         amount: { $ref: "#/components/schemas/Amount" }
         balance: { $ref: "#/components/schemas/Balance", description: After this line. }
         id: { type: [string, "null"], description: "The payment id, if this wallet has been told it." }
@@ -754,7 +754,7 @@ components:
           description: A wallet is `replaced` while the head has another key or book for its accounts. Its log says what to do.
           enum: [catching_up, paying, standby, replaced]
         instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
-        journal_id: { type: string, description: "For the partner, whose journal notes it so that a move asks for both journals." }
+        journal_id: { type: string, description: "The same as `instance`. A partner of release 0.9.0 looks for it." }
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
         book_snapshot: { $ref: "#/components/schemas/Count", description: How far the wallet has read its book. }
@@ -762,7 +762,7 @@ components:
         webhook_places: { type: object, additionalProperties: { type: string }, description: "For the partner: how far each kind of item has been posted." }
         ledger_height: { type: [integer, "null"], description: "The main ledger's final height, for `valid_until`. Null while neither the ledger nor the firm's own member gives it." }
         member: { type: [string, "null"], description: The URL of the member in use. }
-        condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
+        condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, paid_out, null] }
         pending: { $ref: "#/components/schemas/Count" }
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
         cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }

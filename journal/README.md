@@ -1,7 +1,7 @@
 # The journal
 
 The journal says why Headwater is built as it is. Each entry tells of one decision or one family of bugs: the problem, every option that was tried with its numbers, and the guesses that were wrong.
-An entry describes the product as it was then, and later ones may overturn it. For today's product, read the [docs](../README.md#docs).
+An entry describes the product as it was then, and later ones may overturn it. For today's product, read the [manual](../docs/README.md).
 
 ## Decisions
 
@@ -12,6 +12,7 @@ These are in reading order.
 Start here. These say why a head has no leader, and what a saved transfer must cost.
 
 - [Why nitrolite's design does not scale](decisions/why-not-a-broker.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [Figures of earlier releases and builds](earlier-figures.md)
 - [What a save must cost](decisions/roofline.md)
@@ -69,6 +70,7 @@ Each builds on the one before, and the later ones describe today's step.
 - [Beats: one message, one signature and one sync for each step](decisions/beats.md)
 - [A shell for beats: the log without a thread, and one queue of checks](decisions/a-shell-for-beats.md)
 - [What a step waits for](decisions/what-a-step-waits-for.md)
+- [A cheaper step](decisions/a-cheaper-step.md)
 
 ### The peak
 
@@ -84,11 +86,19 @@ What limits a head's rate, and the memory and disk that it takes.
 - [Lanes sent direct, or passed on by peers](decisions/relaying-lanes.md)
 - [Which kind of traffic, or caller, to speed up](decisions/shapes-of-traffic.md)
 - [Bytes to disk](decisions/bytes-to-disk.md)
+- [A smooth background](decisions/a-smooth-background.md)
+- [A leaner log](decisions/a-leaner-log.md)
+- [A disk that falls behind](decisions/a-disk-that-falls-behind.md)
 - [Twice the peak](decisions/twice-the-peak.md)
+- [A member that is slower than the rest](decisions/a-slow-member.md)
+- [A cheaper transfer at the peak](decisions/a-cheaper-peak.md)
+- [Rounds of even length](decisions/rounds-of-even-length.md)
+- [Sixteen machines, with 0.10.0](decisions/sixteen-machines.md)
 - [A view of a transfer](decisions/a-view-of-a-transfer.md)
 - [Large batches, and forgeries](decisions/batches-and-forgeries.md)
 - [The intake's tables](decisions/the-intakes-tables.md)
 - [A leaner executor, and a quicker replay](decisions/a-leaner-executor.md)
+- [A quick start](decisions/a-quick-start.md)
 - [Listing a checkpoint with no lock](decisions/checkpoints-with-no-lock.md)
 
 ### Groups
@@ -163,10 +173,15 @@ The entries before the book describe the wallet of earlier releases, and why it 
 - [The wallet's book](decisions/the-wallets-book.md)
 - [The wallet service on a book](decisions/the-wallet-on-a-book.md)
 - [A faster wallet](decisions/a-faster-wallet.md)
+- [The book's bell](decisions/the-books-bell.md)
+- [Lone orders, and feeds that are behind](decisions/lone-orders.md)
+- [The wallet's store](decisions/the-wallets-store.md)
+- [A wallet under a heavy load](decisions/a-wallet-under-a-heavy-load.md)
 - [One type for the manifests that a process knows](decisions/one-known-manifest.md)
 - [The wallet's defaults](decisions/the-wallets-defaults.md)
 - [Counting work and trials, with no clock](decisions/counting-work-and-trials.md)
 - [What the wallets' simulator allows where a wallet cannot see](decisions/endings-behind-a-gap.md)
+- [Two endings, and no status](decisions/two-endings-and-no-status.md)
 - [Scouts in a mass close](decisions/scouts-in-a-mass-close.md)
 - [What a move may believe](decisions/what-a-move-may-believe.md)
 - [What can hold an exit](decisions/what-can-hold-an-exit.md)
@@ -180,9 +195,11 @@ Assets, swaps, new members, new releases, and the next head.
 - [Swaps and reservations in the wallet](decisions/trades-in-the-wallet.md)
 - [Amending an open head](decisions/amendments.md)
 - [A successor: one command that moves a firm](decisions/a-successor.md)
+- [Deleting the move](decisions/deleting-the-move.md)
 - [The stay: a head outlives a member](decisions/the-stay.md)
 - [Lists of withdrawals](decisions/lists-of-withdrawals.md)
 - [Staged upgrades](decisions/staged-upgrades.md)
+- [Handing the state to the next release](decisions/handing-over-the-state.md)
 - [A take-back leaves a trace on the ledger](decisions/a-trace-of-a-take-back.md)
 
 ### Testing
@@ -196,6 +213,7 @@ How the promises are checked, and what each check found.
 - [Making the test run quick](decisions/quick-tests.md)
 - [A newcomer's first build](decisions/first-build.md)
 - [A short loop from an edit to a timing](decisions/a-short-loop.md), with the baseline of 0.9.0
+- [0.10.0 beside 0.9.0](decisions/timings-of-0-10.md), on a machine without AVX-512
 - [The units under a real systemd](decisions/systemd-units.md)
 - [An audit of what waits for a sync, and what a dispute waits for](decisions/audit-of-syncs-and-disputes.md)
 - [Can a peer use the holds on a close?](decisions/holds-on-a-close-audited.md)
@@ -203,10 +221,12 @@ How the promises are checked, and what each check found.
 - [Checks that a rewrite lost](decisions/checks-that-a-rewrite-lost.md)
 - [The first record under beats](decisions/the-first-record-under-beats.md)
 - [The clearing day](decisions/the-clearing-day.md)
+- [Packing wallets' traffic](decisions/packing-wallets-traffic.md)
 - [Liars, trades and amendments on record](decisions/liars-trades-and-amendments-on-record.md)
 - [The record of the release](decisions/the-record-of-the-release.md)
 - [Simulating the verifier](decisions/simulating-the-verifier.md)
 - [Stories in the checker](decisions/the-checkers-stories.md)
+- [The record of 0.10.0](decisions/the-record-of-0-10.md)
 
 ### What was left
 
@@ -280,6 +300,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A replayed view blinded a guard for good](bugs/a-replayed-view-blinded-a-guard.md)
 - [`exit` called a loss a success](bugs/an-exit-called-a-loss-a-success.md)
 - [A staged program died with the data disk](bugs/a-staged-program-died-with-the-data-disk.md)
+- [A record about stays shut out the installed release](bugs/a-record-shut-out-the-installed-release.md)
 - [A stop was lost in the switch](bugs/a-stop-was-lost-in-the-switch.md)
 - [Under its systemd unit, a watchtower lost its token with its disk](bugs/a-watchtowers-unit-lost-its-token.md)
 - [A yes to a program that could not start](bugs/a-yes-to-a-program-that-could-not-start.md)
@@ -311,6 +332,14 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A guard kept its last fee for `Settle`, though a contest would have gained more](bugs/the-last-fee-settled-a-loss.md)
 - [Marks that did not decode ended a start with a panic](bugs/undecodable-marks-ended-a-start.md)
 - [After a rollback, `claim --lists` said to fund a key that had enough](bugs/a-claim-blamed-its-key-for-a-rollback.md)
+- [An erased stay gave way to a settlement](bugs/an-erased-stay-gave-way-to-a-settlement.md)
+- [An old order was called a mistake](bugs/an-old-order-was-called-a-mistake.md)
+- [A full disk hid a close after a stay](bugs/a-full-disk-hid-a-close-after-a-stay.md)
+- [An undone round was salvaged](bugs/an-undone-round-was-salvaged.md)
+- [An undone header named a checkpoint](bugs/an-undone-header-named-a-checkpoint.md)
+- [A lone node's close promised too much](bugs/a-lone-close-promised-too-much.md)
+- [Tests of stays raced the ledger, and one hid a silent disk](bugs/stays-raced-the-ledger-in-tests.md)
+- [A pick of one chain used up the other's stage](bugs/a-pick-of-one-chain-used-up-a-stage.md)
 - [A liar's own contests burnt an exit's fuel](bugs/a-liars-own-contests-burnt-an-exits-fuel.md)
 - [One rollback could erase a gain that looked small](bugs/a-rollback-erased-a-small-gain.md)
 - [`exit` weighed a gain against its own kit, and not the ledger's snapshot](bugs/an-exit-weighed-a-gain-against-its-own-kit.md)
@@ -450,6 +479,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A lost history folder adopted a bare mount point](bugs/lost-history-folder-adopts-a-bare-mount.md)
 - [A transfer in a stored part below a gap was called gone](bugs/stored-part-below-a-gap-called-gone.md)
 - [A leader that was filling in made a peer call history gone](bugs/a-leader-speaks-for-its-mates.md)
+- [A slow member between sites named its peer](bugs/a-distant-slow-member-named-its-peer.md)
 - [A group's node called undone parts lost](bugs/undone-parts-were-called-lost.md)
 - [An archive ran past the settlement in silence](bugs/archive-past-the-settlement.md)
 - [No new archive could be made above a gap](bugs/no-archive-above-a-gap.md)
@@ -696,6 +726,8 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Probes went one at a time](bugs/probes-went-one-at-a-time.md)
 - [`send` never finished a change of key after a settlement](bugs/send-failed-after-a-settlement.md)
 - [The checker hung after a failure](bugs/the-checker-hung-after-a-failure.md)
+- [A stored checkpoint that no header names](bugs/a-stored-checkpoint-that-no-header-names.md)
+- [The checker knew no bell](bugs/the-checker-knew-no-bell.md)
 - [Tries may have fed a gateway's overload](bugs/tries-fed-a-gateways-overload.md)
 - [What longer sweeps of the wallets found](bugs/what-longer-sweeps-of-wallets-found.md)
 - [A begun batch lost its claim on money](bugs/a-begun-batch-lost-its-rank.md)
@@ -736,6 +768,9 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [After a move, an emptied sub-account's feed has no gap](bugs/an-emptied-sub-accounts-feed-has-no-gap.md)
 - [An account that could not be bound pays an old id again](bugs/an-unbound-account-pays-an-old-id-again.md)
 - [A paid id reads `cancelled` after two books are joined](bugs/a-paid-id-reads-cancelled-after-a-join.md)
+- [Endings that a wallet could have written](bugs/endings-that-a-wallet-could-have-written.md)
+- [A saved transfer's resend waited for a round](bugs/a-resend-waited-for-a-round.md)
+- [Two seeds of the heads, each at a node's start](bugs/two-seeds-at-a-start.md)
 
 ### Deposits and withdrawals
 
@@ -917,3 +952,10 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [The checker had no ledger for its twin's clients](bugs/the-checker-had-no-ledger-for-its-twin.md)
 - [Two checks excused too much](bugs/two-checks-excused-too-much.md)
 - [The checker could not upgrade from 0.8.0](bugs/the-checker-could-not-upgrade-from-0-8.md)
+- [A wallet called an honest member a liar at a turn](bugs/held-by-the-next-members.md)
+- [A node died of SIGPIPE in its switch](bugs/sigpipe-in-the-switch.md)
+- [A node that was left out called old news current](bugs/a-left-out-node-called-old-news-current.md)
+- [A look with no date was told a failure that was not kept](bugs/an-undated-look-kept-no-failure.md)
+- [A settlement made a command believe a book that it did not list](bugs/a-settled-head-lifted-a-bar.md)
+- [An id that was called `stopped` was paid](bugs/a-stop-that-no-link-shows.md), which is open
+- [A test's pause never ended](bugs/a-pause-that-never-ended.md)

@@ -1,8 +1,125 @@
 # Earlier figures
 
-These are the figures that 0.6.0 and 0.7.0 published, and those of an earlier build of 0.8.0. [Performance](../docs/performance.md) has today's, and the method.
+These are the figures that 0.6.0 to 0.9.0 published, and those of an earlier build of 0.8.0. [Performance](../docs/performance.md) has today's, and the method.
 Rows have 16 lone members, uneven traffic, 2 million entries and 20,000 transfers/s, unless they say otherwise. Waits are in ms, and each cell lists every run.
 *The floor* is a bare program, not in this repository, with the same messages and syncs and no signatures or state.
+
+## Release 0.8.0
+
+These are of release builds, on 32 virtual Zen 3 cores **without AVX-512** and one disk. Releases took turns, each under its own driver, and no run broke the audit. A star marks a run in which the host withheld a core or more.
+
+The main job ran for 30 s, so that it includes checkpoints.
+
+| Measure | 0.8.0 | 0.7.0 | Goal |
+|---|---|---|---|
+| p50 | 13.2, 14.1, 14.1 | 30.8, 23.2, 29.7 | |
+| p99 | 30.3, 35.9, 34.8 | 61.7, 39.5, 55.6 | 10: **missed** |
+| p99.9 | 41, 53, 47 | 83, 53, 69 | Twice the p99 |
+| CPU for each transfer at each member, µs | 69, 68, 69 | 69, 67, 66 | At most a tenth more |
+| Bytes written for each transfer | 1,495, 1,459, 1,465 | 1,401, 1,449, 1,407 | 900: **missed** |
+| The most memory of a member, MiB | 337, 335, 342 | 305, 305, 305 | 512 |
+
+The second pair is the fairest, as 0.7.0 lacked half a core in the others.
+
+**Longer runs were much worse.** One of 120 s had a p50 of 28, a p99 of 246 and a p99.9 of 383, and took 386 MiB. The host withheld 1.9 cores in it.
+In one of 76 s the shared disk slowed down, and some seconds had a p99 of 100 to 200.
+
+The p99 is about three times that of a bare program with the same steps, so the goal of 1.25 times is **missed**. [The journal](#beside-the-prototype) has those runs.
+
+### The peak
+
+Three members of 8 cores were offered 400,000 a second for 6 s, and refused what they could not take. Two machines made three runs each, and the first was then offered 90% of each peak.
+
+| Measure | 0.8.0 | Goal |
+|---|---|---|
+| Thousands saved a second | 295, 311, 334; 332, 316, 314 | 1.35 times 0.7.0: **missed**. Run in turn, it was [1.2 times](decisions/twice-the-peak.md) |
+| CPU for each transfer at each member, µs | 30.3, 29.4, 27.9; 27.9, 29.2, 29.3 | |
+| Bytes written for each transfer | 680, 682, 687; 679, 681, 679 | 500: **missed** |
+| The most memory, with entries that grow, MiB | 574, 579, 596; 586, 571, 570 | 512: **missed** |
+| At 90%: p99 | 243, 205, **499** | 250: **missed** once |
+| At 90%: refusals | 0, 0, **50,809** | None: **missed** once |
+
+**No run on separate machines was made for 0.8.0.** There, 16 members of **0.6.0** with 8 cores each saved [252,000, 231,000 and 254,000 a second](#separate-machines).
+
+### Other traffic
+
+The first four rows had 200,000 entries and lasted 5 s. Those marked † are of an earlier build of 0.8.0, with 20,000 or 50,000 entries, for 3 to 5 s.
+Nothing was refused in these runs, but a pause can cause refusals: up to 1,651 have been seen.
+
+| Traffic | 0.8.0 | 0.7.0 | Goal |
+|---|---|---|---|
+| One member has 90%: p50 / p99 | 22 / 45, 20 / 44, 19 / 38 | 30 / 52, 26 / 45, 25 / 44 | |
+| 64 inputs or outputs, 1,000/s | 11 / 24, 12 / 29, 10 / 20 | 15 / 24, 14 / 27, 13 / 20 | |
+| Long chains, each transfer spending the last | 14 / 44, 14 / 31, 12 / 28 | 28 / 53\*, 22 / 41, 21 / 38 | |
+| Every owner holds its own key: **p99 has got worse** | 14 / 48, 13 / 53, 13 / 56 | 26 / 49, 25 / 46, 22 / 41 | |
+| 4 members at 30,000/s: 2 million entries for 25 s; 20 million for 50 s, in 1,887 MiB | 7.7 / 17.7; 8.8 / 26.1 | | 1.5 times the p99: just met, in **one run only** |
+| A lone transfer: p50† | 10.4, 9.9, 11.3 | 11.8, 10.3, 11.8 | 5.5: **missed** |
+| 5 members: p99† | 12.7, 11.9, 12.7 | 18.0, 18.4, 17.5 | 6: **missed** |
+| Three sites: p99† | 151, 147, 164\* | 160, 157, 183 | 105: **missed** |
+| A member pauses for 2 s: backlog saved after† | 918, 1,090, 1,046 | 1,135, 1,017, 1,074 | 200: **missed** |
+
+Not timed on a quiet machine: AVX-512, the wait of 16 members at higher rates, and `busy-head.toml` itself, which the run of 120 s shortens by 8 s of ramp.
+
+### Interfaces
+
+Eight callers each made 100 calls of a kind, one after another, to one of 16 members with 256 entries. Cells show p50 / p99, from the call's start.
+
+| Call | On an idle head | Beside 20,000/s of even traffic |
+|---|---|---|
+| Submit on a WebSocket | 7.9 / 13, 7.2 / 15, 6.6 / 14 | 10.4 / 17, 10.2 / 20, 9.0 / 15 |
+| Submit over HTTP | 7.4 / 10, 7.1 / 10, 6.9 / 10 | 10.2 / 16, 9.8 / 15, 9.2 / 13 |
+| A balance | 1.3 / 3.5, 1.1 / 2.7, 1.0 / 2.3 | 7.0 / 13, 6.8 / 14, 5.9 / 9.1 |
+| 100 entries | 1.5 / 6.7, 1.3 / 4.5, 1.3 / 4.7 | 6.9 / 11, 7.1 / 11, 6.2 / 11 |
+| Look up a saved transfer | 0.6 / 2.6, 0.5 / 2.4, 0.5 / 2.0 | 1.4 / 4.4, 1.4 / 3.3, 1.3 / 4.2 |
+| Look up an unknown one | 1.5 / 5.3, 1.5 / 33, 1.3 / 3.4 | 7.4 / 11, 7.7 / 15, 7.1 / 14 |
+| A receipt | 1.1 / 2.6, 1.0 / 2.6, 1.1 / 2.8 | 4.3 / **108**, 4.5 / **107**, 4.6 / **106** |
+
+### Beside the roofline
+
+[The roofline](decisions/roofline.md) is what the hardware would allow, by arithmetic on the costs of the parts. It assumes AVX-512, without which a signature's check takes about 12 µs more.
+
+| Measure | The roofline | Measured above |
+|---|---|---|
+| The main job: p50 | 4.7 | 13 to 14 |
+| CPU for each transfer, µs | 22 to 27, before history, checkpoints and clients | 68 to 69 |
+| Bytes written for each transfer | 1,085, or 1,640 while the log's new files are zeroed | About 1,470 |
+| Thousands saved a second with 8 cores | [360](decisions/twice-the-peak.md#the-roofline) without AVX-512, if they only checked signatures | 295 to 334, taking about 9 cores |
+
+### Where its time went
+
+A transfer waits for its member's next beat, and then for three steps: its round is signed in the first, held in the second, and saved in the third. So the median wait is about four steps.
+Each node times the stages of a step. Its status has the totals, and `headwater bench` prints the means. These are from the main job's three runs of 30 s.
+
+| Stage | What a member waits for | Mean, ms |
+|---|---|---|
+| `gather` | From its own seal, until the slowest peer's beat has come | 1.54, 1.70, 1.63 |
+| `votes` | The check of the last few beats' signatures | 0.27, 0.27, 0.27 |
+| `sync` | The log's write of the round's inputs, a certificate and the holds | 1.43, 1.57, 1.56 |
+| `run` | Beside that write, the last checks of transfers, and executing | 0.76, 0.79, 0.78 |
+| `sign` | From there until its next beat, which is mostly the rest of the write | 0.82, 0.93, 0.94 |
+| `step` | All of those | 3.39, 3.68, 3.62 |
+| `hold`, `save` | The next two steps, each | 3.4, 3.7, 3.6 |
+
+The shared disk costs most, as its slowest write also sets `gather`. A bare program's sync takes 0.8 ms at the median, and its step 2.2. [The journal](decisions/what-a-step-waits-for.md) says what each part costs.
+At the peak, the limit is [the members' processors](decisions/twice-the-peak.md).
+
+## What the fixes of 0.9.0 cost
+
+The two releases ran in turn, three times each, on a shared host with 32 cores and the `quick` profile. The main job had 30 s at its full rate, and the wallet ran `workloads/wallet.toml`. No audit found a violation, and nothing was refused.
+
+| | 0.8.0 | 0.9.0 |
+|---|---|---|
+| Main job, median in ms | 13.0, 12.0, 12.2 | 13.7, 12.8, 13.3 |
+| Main job, p99 in ms | 27, 24, 30 | 32, 27, 32 |
+| Main job, CPU for each transfer in µs | 69, 69, 69 | 68, 69, 69 |
+| Wallet at 5,000 orders/s, p99 in ms | 25, 38, 28 | 64, 41, 18 |
+| Wallet at 60,000 orders/s from one account, p99 in ms | 177, 253, 179 | 241, 294, 290 |
+| Wallet with 100,000 sub-accounts, orders saved a second | 46,400, 45,900, 48,500 | 41,100, 36,100, 42,300 |
+| The same, p99 in s | 2.1, 2.4, 1.9 | 3.3, 4.4, 3.0 |
+| Wallet's peak memory in MiB | 722, 730, 744 | 974, 984, 969 |
+| A group's leader is killed three times: the longest wait in ms | 32, 33, 31 | 35, 30, 33 |
+
+The last row is from `scripts/failover.py BINARY --members 3 --entries 20000 --rate 1000 kill kill kill`. The main job ran on `3457744b`, and the other rows on `b01517d2`, which lacks the later fixes. [Earlier builds](decisions/what-the-fixes-cost.md) had worse runs on a busy host.
 
 ## An earlier build of 0.8.0
 
@@ -29,7 +146,7 @@ The host withheld 0.6 cores in the main job's first two runs of 0.8.0, and the p
 Earlier builds of 0.8.0 refused up to 1,651 transfers in a pause, and nothing has been changed for that.
 
 **Longer runs are worse.** In one of 76 s the shared disk slowed down, and some seconds had a p99 of 100 to 200 ms. The whole of `busy-head.toml` was not timed, and neither was a quiet machine with AVX-512.
-[Groups](../docs/groups.md#figures) have figures of their own.
+[Groups](../docs/operate/groups.md#figures) have figures of their own.
 
 | Stage | What a member waits for | Mean, ms |
 |---|---|---|
@@ -56,7 +173,7 @@ Its fixes together, with `scripts/trial.py --seconds 10` and the `quick` build o
 | p99 | 72, 295, 84 | 139, 131, 131 |
 | CPU, µs | 267, 251, 260 | 236, 233, 226 |
 
-**The figures of the next two sections are of 0.6.0.** The wallet service has [figures of its own](../docs/wallet.md#speed).
+**The figures of the next two sections are of 0.6.0.** The wallet service has [figures of its own](../docs/build/wallet.md#speed).
 
 ## One machine
 

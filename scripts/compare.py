@@ -6,7 +6,7 @@ scripts/compare.py old=../released new=. idea=idea.patch on=.,SWITCH=1 --loads m
 
 A variant is NAME=SOURCE, and then any environment variables for its build and its runs. A source is
 a checkout, a git revision, a patch to this checkout, or a program that is built already.
-Each program is left as target/compare/headwater-NAME. docs/bench.md has the rest.
+Each program is left as target/compare/headwater-NAME. docs/internals/bench.md has the rest.
 """
 
 import argparse
@@ -30,7 +30,7 @@ import trial
 ROOT = Path(__file__).resolve().parent.parent
 WORK = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "compare"
 # All that cargo reads.
-SOURCES = ["Cargo.toml", "Cargo.lock", "src", "crates", "examples", "checker"]
+SOURCES = [".cargo", "Cargo.toml", "Cargo.lock", "src", "crates", "examples", "checker"]
 # For each program: cargo's arguments, and where it lands.
 PROGRAMS = {
     "headwater": (["--bin", "headwater"], "headwater"),

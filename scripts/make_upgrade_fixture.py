@@ -7,6 +7,7 @@
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/2486352.tar.xz
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/f4c8fd9.tar.xz
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/b2e6740.tar.xz
+    scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/5eaf240.tar.xz
 
 tests/processes/upgrade/README.md lists what is in the result. It needs the Python client.
 """
@@ -143,17 +144,24 @@ class Story:
         self.nodes = {firm: [firm] for firm in FIRMS}
         self.nodes["acme"] += MATES if is_format_2 else []
         self.addresses: dict[str, str] = {}
+        self.funds_keys: dict[str, Any] = {}
         self.facts: dict[str, Any] = {"addresses": self.addresses, "funds": FUNDS, "fee": FEE}
         self.facts |= {"payments": [], "deposits": [], "withdrawals": [], "ledgers": {}}
         self.facts["has_group"] = is_format_2
 
     def open_head(self, history_mib: int | None) -> None:
-        net, keys = self.net, {}
+        net, keys = self.net, self.funds_keys
         net.start_ledger()
         for name in [*FIRMS, "guest"]:
             (self.root / name).mkdir()
             keys[name] = net.run("keygen funds.key", name)
             self.addresses[name] = keys[name]["address"]
+        self.open_firms_head(history_mib)
+        self.start_wallet(keys["acme"]["public_key"])
+
+    def open_firms_head(self, history_mib: int | None) -> None:
+        """Each firm's folder has only its funds key."""
+        net, keys = self.net, self.funds_keys
         for firm in FIRMS:
             net.run("keygen head.key", firm)
             self.fuel(firm)
@@ -180,7 +188,6 @@ class Story:
             self.configure("bolt", '[history]\nfolder = "store"')
             (self.root / "bolt/store").mkdir()
         self.start_nodes()
-        self.start_wallet(keys["acme"]["public_key"])
 
     def start_nodes(self) -> None:
         net = self.net

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/mass-exit.png, the ledger's use block by block, from docs/mass-exit.csv.
+"""Draws mass-exit.png, the ledger's use block by block, from mass-exit.csv, in docs/operate.
 
 Each report of `headwater bench --json` that is given first replaces its workload's rows there.
 """
@@ -12,7 +12,7 @@ from pathlib import Path
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-DOCS = Path(__file__).parent.parent / "docs"
+DOCS = Path(__file__).parent.parent / "docs/operate"
 DATA = DOCS / "mass-exit.csv"
 PICTURE = DOCS / "mass-exit.png"
 BLOCK_TRANSACTIONS = 300

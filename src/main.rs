@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Parser;
+use headwater_threads::huge_pages;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
 use commands::Command;
@@ -33,15 +34,27 @@ struct Cli {
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A backlog passes through many threads. With an arena each, every one keeps its own high-water
-/// mark, and large buffers go back to the system only to be faulted in again.
+/// mark, and large buffers go back to the system only to be faulted in again. It gets huge
+/// pages only while [`huge_pages`] allows them.
 #[allow(unsafe_code, reason = "jemalloc looks for this name, and only reads the text")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &u8 = &c"narenas:2,oversize_threshold:0".to_bytes_with_nul()[0];
+static ALLOCATOR_OPTIONS: &u8 =
+    &c"narenas:2,oversize_threshold:0,thp:always".to_bytes_with_nul()[0];
 
 /// For the last lines on standard error. Past it, a supervisor's restart matters more.
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Linux doubles a process's table of open files as needed. Once there are threads, each doubling
+/// stops all that open a file or a connection for some 30 ms, just when load is rising.
+fn grow_file_table() {
+    const FILES: u64 = 8192;
+    let highest = headwater_http::raise_open_file_limit().min(FILES).saturating_sub(1);
+    let _closed_at_once = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
+}
+
 fn main() -> ExitCode {
+    huge_pages::start();
+    grow_file_table();
     headwater_devnet::die_with_parent();
     let cli: Cli = arguments::parse();
     let out = Output::new(cli.json);

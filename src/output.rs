@@ -21,8 +21,6 @@ const PROGRESS_PATIENCE: Duration = Duration::from_millis(100);
 #[derive(Debug, Clone, Copy)]
 pub struct Output {
     pub json: bool,
-    /// Its results are only progress of a larger command.
-    is_step: bool,
 }
 
 /// Why a result could not be written.
@@ -30,19 +28,12 @@ static LOST_RESULT: OnceLock<io::Error> = OnceLock::new();
 
 impl Output {
     pub fn new(json: bool) -> Self {
-        Self { json, is_step: false }
-    }
-
-    pub fn for_step(self) -> Self {
-        Self { is_step: true, ..self }
+        Self { json }
     }
 
     /// Prints `value` as one line of JSON, or else `text`. If that fails, the command goes on, and
     /// then [fails](Self::check_results).
     pub fn result(self, value: &impl Serialize, text: impl Display) {
-        if self.is_step {
-            return self.progress(text);
-        }
         // A reader that has had enough, as in `| head`, has lost nothing.
         if let Err(error) = self.print(value, text)
             && error.kind() != io::ErrorKind::BrokenPipe
@@ -64,13 +55,10 @@ impl Output {
         text: impl Display,
         journal: Option<Journal>,
     ) -> anyhow::Result<()> {
-        match self.is_step {
-            true => self.progress(text),
-            // It is written at one go, so a broken pipe means that nobody has read any of it.
-            false => self.print(value, text).context(
-                "the payment was made: run the same command again to see it, as its result cannot be written",
-            )?,
-        }
+        // It is written at one go, so a broken pipe means that nobody has read any of it.
+        self.print(value, text).context(
+            "the payment was made: run the same command again to see it, as its result cannot be written",
+        )?;
         journal.map_or(Ok(()), Journal::finish)
     }
 

@@ -44,7 +44,8 @@ pub struct Signals {
 impl Signals {
     /// Call it before any thread is started.
     pub fn take() -> Result<Self> {
-        Self::all().thread_block()?;
+        // An `exec` first stops ignoring SIGPIPE, while other threads write to peers that have gone.
+        (Self::all() | Signal::SIGPIPE).thread_block()?;
         end_start_at_signals()?;
         headwater_http::listen_for_hangups()?;
         let this = Self { is_stopped: Arc::default() };

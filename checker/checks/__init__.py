@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..record import Record
-from . import amendments, answers, books, chain, money, operation, reads, trades, wallet
+from . import amendments, answers, books, chain, money, operation, reads, stays, trades, wallet
 from .replay import Truth
 
 CHECKS: list[Callable[[Truth], Iterator[str]]] = [
@@ -64,6 +64,9 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     trades.incoming_is_exact,
     amendments.amendments_take_every_step,
     amendments.amendments_need_everyone,
+    stays.stays_are_as_ordered,
+    stays.stays_take_one_window,
+    stays.stayers_wallets_go_on,
 ]
 
 

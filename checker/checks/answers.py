@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from ..client.codec import Json
 from ..client.transfers import MadeBy, entry_id
-from .replay import Truth
-from .rules import flaws_of, is_balanced, is_valid_at
+from .replay import BY_A_STAY, Truth
+from .rules import Entry, flaws_of, is_balanced, is_valid_at
 
 LEASE_BLOCKS = 5
 GROUP_DEADLINE_MS = 2500
@@ -54,6 +54,11 @@ def saved_is_true(truth: Truth) -> Iterator[str]:
             yield f"{told}, but the chain has it in {truth.saved_in.get(told.id)}"
 
 
+def _was_paid_out(truth: Truth, entry: Entry, time: float) -> bool:
+    stays = zip(truth.record["stay"], truth.stays, strict=False)
+    return entry.spent_by == BY_A_STAY and any(it["t"] < time and last + 1 == entry.spent_in for it, last in stays)
+
+
 def _is_proven(truth: Truth, told: Told) -> bool:
     body, code = truth.bodies[told.id], told.answer["code"]
     inputs = [truth.entries[each] for each in body["inputs"] if each in truth.entries]
@@ -65,6 +70,10 @@ def _is_proven(truth: Truth, told: Told) -> bool:
         return body["valid_until"] is not None and body["valid_until"] < truth.headers[truth.last]["ledger_height"]
     if code == "input_never_made":
         return len(inputs) < len(body["inputs"])
+    if code == "payee_left":
+        return truth.pays_the_left_out(body) and truth.record["stay"][0]["t"] < told.answered
+    if code == "owner_left":
+        return any(_was_paid_out(truth, entry, told.answered) for entry in inputs)
     if code == "head_settled":
         return any(ending["t"] < told.answered for ending in truth.record["ending"])
     return code in flaws_of(body)
@@ -98,7 +107,10 @@ def refusals_are_true(truth: Truth) -> Iterator[str]:
         ):
             yield f"{told}, though snapshot {known} had reached its height"
         if told.answer["code"] == "input_missing" and all(
-            spenders[each] == 1 and each in truth.entries and truth.entries[each].made_in <= known
+            spenders[each] == 1
+            and each in truth.entries
+            and truth.entries[each].made_in <= known
+            and not _was_paid_out(truth, truth.entries[each], told.answered)
             for each in body["inputs"]
         ):
             yield f"{told}, though snapshot {known} had made its inputs, and nothing else spends them"
@@ -134,6 +146,8 @@ def pending_comes_true(truth: Truth) -> Iterator[str]:
                     is_valid_at(body, truth.headers[min(n, truth.last)]["ledger_height"]) for n in (known, snapshot)
                 )
                 and not any(out["to_main_ledger"] for out in body["outputs"])
+                and not truth.pays_the_left_out(body)
+                and truth.last_of(told.node) == inf
                 and told.sent
                 and told.sent["good_witness"]
             ):
@@ -165,10 +179,16 @@ def pending_is_followed_up(truth: Truth) -> Iterator[str]:
         if told.sent and told.sent["stream"] is not None and told.sent["tag"] in pending:
             yield f"{told}, after it had said pending"
     for told in _told(truth, "unknown"):
-        if told.sent and told.sent["tag"] in pending:
+        if told.sent and told.sent["tag"] in pending and not _is_left_in_doubt(truth, told):
             has_ended = any(ending["t"] < told.answered for ending in truth.record["ending"])
             if told.node not in truth.grouped or not (has_ended or _was_long_leaderless(truth, told)):
                 yield f"{told}, after it had said pending"
+
+
+def _is_left_in_doubt(truth: Truth, told: Told) -> bool:
+    """A member that a stay has left out cannot know what the stayers save."""
+    is_left_out = any(told.node in stay["left_out"] and stay["t"] < told.answered for stay in truth.record["stay"])
+    return is_left_out and truth.saved_in.get(told.id, inf) > truth.last_of(told.node)
 
 
 def _was_long_leaderless(truth: Truth, told: Told) -> bool:
@@ -193,6 +213,8 @@ def history_is_consulted(truth: Truth) -> Iterator[str]:
         if snapshot is None or snapshot > truth.told.before(told.asked) or not truth.is_kept(snapshot, told.asked):
             continue
         if told.sent and (not told.sent["good_witness"] or _wait_ran_out(truth, told, told.sent["wait_ms"])):
+            continue
+        if answer["outcome"] == "unknown" and snapshot > truth.last_of(told.node):
             continue
         may_wait = truth.record["amendment"] if answer.get("code") == "amending" else answer.get("code") in NOT_NOW
         if answer["outcome"] not in ("saved", "pending") and not may_wait:

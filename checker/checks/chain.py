@@ -7,7 +7,7 @@ from ..client.codec import Json
 from ..client.headers import header_hash, transfers_root
 from ..client.proofs import certificate_flaw, editions
 from ..client.receipts import chain_of, receipt_flaw, receipt_header
-from .replay import FINAL_DEPTH, Highest, Truth
+from .replay import DERIVED_ROUNDS, FINAL_DEPTH, Highest, Truth
 
 TOWER = -1
 
@@ -70,6 +70,9 @@ def one_chain(truth: Truth) -> Iterator[str]:
     if truth.ledger:
         certificates.append((truth.ledger, truth.ledger["head"]["certificate"]))
     for event, certificate in certificates:
+        # A member that was away for a stay's whole window may hold a certificate that nobody else got.
+        if event["kind"] == "exit_kit" and certificate["header"]["number"] > truth.last_of(event["node"]):
+            continue
         shown.append((event, certificate["header"]["number"], header_hash(certificate["header"])))
         if flaw := certificate_flaw(truth.manifest, certificate):
             yield f"{where(event)}: the certificate is invalid: {flaw}"
@@ -92,8 +95,11 @@ def each_member_can_enforce(truth: Truth) -> Iterator[str]:
         if "error" not in event["reply"] and not truth.lost_data(event["node"], event["t0"], event["t"]):
             # A watchtower that has no certificate gives a bare status.
             number = event["reply"]["certificate"]["header"]["number"] if "certificate" in event["reply"] else 0
-            told = truth.told.before(event["t0"])
-            if number < told and _is_member(truth, event, told):
+            # A member that a stay leaves out answers for what was told while it was one.
+            left_at = (stay["t"] for stay in truth.record["stay"] if event["node"] in stay["left_out"])
+            told = truth.told.before(min([event["t0"], *left_at]))
+            # The main ledger itself has the snapshots that follow from a stay.
+            if number + DERIVED_ROUNDS * (number in truth.stays) < told and _is_member(truth, event, told):
                 yield f"{where(event)}: it can only enforce snapshot {number}, but clients were told of {told}"
 
 
@@ -115,8 +121,14 @@ def receipts_verify(truth: Truth) -> Iterator[str]:
         receipt = event["reply"]
         if "error" in receipt:
             continue
-        by_settlement = not receipt["holds"] and any(event["t"] > e["t"] for e in truth.record["ending"])
-        settled = truth.headers[truth.last] if by_settlement else None
+        # A stay settles its life.
+        ends = [
+            *zip(truth.stays, truth.record["stay"], strict=False),
+            *((truth.last, e) for e in truth.record["ending"]),
+        ]
+        certified = receipt["certificate"]["header"]["number"]
+        last = next((last for last, end in ends if last >= certified and end["t"] < event["t"]), 0)
+        settled = None if receipt["holds"] else truth.headers.get(last)
         # It is for the manifest that its node went by, which is no older than what that had shown as saved.
         known = truth.headers.get(saved[event["node"], event["start"]].before(event["t0"]), {})
         since = range(known.get("edition", 0), len(every))

@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from ..client.codec import Json, address_of, asset_of
-from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id
 from .chain import where
 from .replay import FINAL_DEPTH, Truth
@@ -24,18 +23,20 @@ def settles_on_all_told(truth: Truth) -> Iterator[str]:
 def payouts_are_exact(truth: Truth) -> Iterator[str]:
     if not truth.ledger:
         return
-    head, on_ledger = head_id(truth.manifest), truth.ledger["entries"]
+    on_ledger = truth.ledger["entries"]
     assets = defaultdict(int, truth.ledger["assets"])
     owed: dict[str, Counter[tuple[int, int]]] = defaultdict(Counter)
     named = []
     for out in truth.withdrawals.values():
         named.append((out["payout"]["entry"], out["address"], int(out["amount"])))
         owed[out["address"]][asset_of(out), int(out["amount"])] += 1
-    for asset, totals in truth.owner_totals.items():
-        for place, key in enumerate(truth.funds_keys(truth.headers[truth.last])):
-            named.append((entry_id(MadeBy.MEMBER_PAYOUT, head, place + (asset << 32)), address_of(key), totals[key]))
-        for owner, total in (+totals).items():
-            owed[address_of(owner)][asset, total] += 1
+    for life in [*truth.lives, truth.ended_life(truth.headers[truth.last], truth.owner_totals)]:
+        for asset, totals in life.paid_out.items():
+            for place, key in enumerate(life.members):
+                entry = entry_id(MadeBy.MEMBER_PAYOUT, life.id, place + (asset << 32))
+                named.append((entry, address_of(key), totals[key]))
+            for owner, total in (+totals).items():
+                owed[address_of(owner)][asset, total] += 1
     for entry, address, amount in named:
         if int(on_ledger.get(address, {}).get(entry, 0)) != amount:
             yield f"{address} lacks the entry {entry} of {amount}"
@@ -50,11 +51,15 @@ def payouts_are_exact(truth: Truth) -> Iterator[str]:
             yield f"the ledger's money does not add up, or is still locked: {supply}"
 
 
-def _counted_blocks(ledger: Json, after: int, up_to: int) -> int:
+def counted_blocks(ledger: Json, after: int, up_to: int) -> int:
     return len(set(range(after + 1, up_to + 1)) - set(ledger["congested"]))
 
 
-def _window_end(ledger: Json, close: int, window: int) -> int:
+def heights_of(ledger: Json, name: str, after: int = 0) -> list[int]:
+    return [each["height"] for each in ledger["operations"] if each["name"] == name and each["height"] > after]
+
+
+def window_end(ledger: Json, close: int, window: int) -> int:
     """The block that ends the window. A congested one does not count, and begins the unbroken run again."""
     height, left = close, window
     while left > 0:
@@ -70,11 +75,11 @@ def exit_is_bounded(truth: Truth) -> Iterator[str]:
     if truth.ledger and (settled := truth.ledger["head"]["settled_height"]) is not None:
         dispute, window = truth.record["dispute"][0], truth.manifest["terms"]["window_blocks"]
         rollbacks = sum(event["done"] and event["t"] > dispute["t"] for event in truth.record["rollback"])
-        closes = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "close"]
-        end = _window_end(truth.ledger, closes[0], window) if closes else dispute["height"]
-        for_the_run = _counted_blocks(truth.ledger, closes[0], end) - window if closes else 0
+        closes = heights_of(truth.ledger, "close", after=max(heights_of(truth.ledger, "stay"), default=0))
+        end = window_end(truth.ledger, closes[0], window) if closes else dispute["height"]
+        for_the_run = counted_blocks(truth.ledger, closes[0], end) - window if closes else 0
         allowed = window + for_the_run + 2 + BLOCKS_PER_ROLLBACK * rollbacks
-        if _counted_blocks(truth.ledger, dispute["height"], settled) > allowed:
+        if counted_blocks(truth.ledger, dispute["height"], settled) > allowed:
             yield f"the exit began at height {dispute['height']} and paid at {settled}, with {rollbacks} rollbacks"
         if closes and settled <= end and not truth.headers[truth.last]["last"]:
             yield f"the head closed at height {closes[0]} and settled at {settled}, within its window"
@@ -113,6 +118,6 @@ def like_deposits_succeed_once(truth: Truth) -> Iterator[str]:
 def pages_need_no_finality(truth: Truth) -> Iterator[str]:
     if truth.ledger and any(event["has_node"] for event in truth.record["settle_final"]):
         settled = truth.ledger["head"]["settled_height"]
-        pages = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "fanout"]
+        pages = heights_of(truth.ledger, "fanout", after=settled - 1)
         if pages and pages[0] > settled + FINAL_DEPTH:
             yield f"the head settled at height {settled} with a node running, and its first page came at {pages[0]}"

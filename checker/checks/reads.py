@@ -15,6 +15,13 @@ def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
     return ((event, event["reply"]) for kind in kinds for event in truth.record[kind] if "error" not in event["reply"])
 
 
+def _is_own_payout(truth: Truth, event: Json, snapshot: int) -> bool:
+    """A member that a stay has left out goes on showing what it owned then."""
+    if snapshot != truth.last_of(event["node"]) or not (subject := event["subject"]):
+        return False
+    return (subject if event["kind"] in ("owner_balance", "accounts") else owner_of(subject)) in truth.left_out
+
+
 def reads_are_fresh(truth: Truth) -> Iterator[str]:
     signed = truth.shown_by_processes("signed")
     for event, reply in _replies(
@@ -24,7 +31,7 @@ def reads_are_fresh(truth: Truth) -> Iterator[str]:
         own = signed[event["node"], event["start"]].before(event["t0"])
         # What a member signed after the final snapshot never counts.
         floor = max(truth.told.before(event["t0"]), min(own, truth.last))
-        if snapshot < floor:
+        if snapshot < floor and not _is_own_payout(truth, event, snapshot):
             yield f"{where(event)}: snapshot {snapshot}, after {floor} was signed there or told to a client"
 
 
@@ -103,12 +110,11 @@ def _as_of_old(move: Movement) -> list[Movement]:
     return [] if is_hidden else [move._replace(kind="change") if move.kind == "returned" else move]
 
 
-def _expected(truth: Truth, scope: str, subject: str, is_wide: bool) -> dict[int, list[Movement]]:
+def _expected(moves: list[Movement], scope: str, subject: str) -> dict[int, list[Movement]]:
     @cache
     def concerns(address: str) -> bool:
         return scope == "all" or (is_within(address, subject) if scope == "addresses" else subject == owner_of(address))
 
-    moves = truth.movements if is_wide else [seen for move in truth.movements for seen in _as_of_old(move)]
     paid_from = {move.id for move in moves if move.kind == "spent" and concerns(move.address)}
     by_snapshot = defaultdict(list)
     for move in moves:
@@ -122,7 +128,8 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
     readers = defaultdict(list)
     for event, _ in _replies(truth, "feed"):
         readers[event["scope"], event["subject"], event.get("is_wide", False), event["reader"]].append(event)
-    expected = {feed: _expected(truth, *feed) for feed in {reader[:3] for reader in readers}}
+    shown = {True: truth.movements, False: [seen for move in truth.movements for seen in _as_of_old(move)]}
+    expected = {feed: _expected(shown[feed[2]], *feed[:2]) for feed in {reader[:3] for reader in readers}}
     split_anew = _split_anew(truth)
     for (scope, subject, is_wide, reader), pages in readers.items():
         items = [item for page in pages for item in page["reply"]["payments"]]

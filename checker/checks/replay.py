@@ -3,16 +3,19 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
+from math import inf
 from typing import NamedTuple
 
-from ..client.codec import COIN, ZERO_HASH, Json, address_of, asset_of, owner_of
+from ..client.codec import COIN, ZERO_HASH, Json, address_of, asset_of, first_key_of, owner_of
 from ..client.headers import Totals, totals_of
-from ..client.proofs import editions, funds_keys, head_id
-from ..client.transfers import MadeBy, entry_id, rekey_body, tip_id, transfer_id
+from ..client.proofs import beginning, editions, funds_keys, head_id, life_id
+from ..client.transfers import MadeBy, entry_id, rekey_body, ring_body, tip_id, transfer_id
 from ..record import Record
 from .rules import Entry, flaws_of, is_balanced, is_valid_at, makes_list, offer_flaw
 
 FINAL_DEPTH = 10
+DERIVED_ROUNDS = 65
+BY_A_STAY = "a stay"
 
 
 class Movement(NamedTuple):
@@ -24,6 +27,15 @@ class Movement(NamedTuple):
     entry: str
     reference: str
     asset: int = COIN
+
+
+class Life(NamedTuple):
+    """One that has ended, with what each owner then had of each asset and did not keep in the head."""
+
+    id: str
+    last: int
+    members: list[str]
+    paid_out: dict[int, Counter[str]]
 
 
 class Highest:
@@ -75,7 +87,10 @@ class Truth:
         self._holdings: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(lambda: [(0, 0, 0)])
         self._addresses: dict[str, set[str]] = defaultdict(set)
         self._deposited, self._withdrawn, self._held = Counter[int](), Counter[int](), Counter[int]()
-        self._leaves = 0
+        self._leaves = self._deposit_numbers = 0
+        self.lives: list[Life] = []
+        self.left_out: set[str] = set()
+        self.stays = {begins["after"]["number"]: it for it in editions(self.manifest) if (begins := beginning(it))}
         self._learn_wallet_transfers()
         self._deposit_ids = {
             next(iter(state.values()))["number"]: deposit
@@ -98,6 +113,15 @@ class Truth:
             for item in page["reply"].get("payments", []):
                 if item["kind"] == "spent":
                     self.bodies.setdefault(item["id"], {"inputs": item["inputs"], "outputs": item["outputs"]})
+
+    def _learn_rings(self) -> None:
+        """No page shows a ring of a book's bell, but it has no free part, so the next one can be worked out."""
+        for book in {page["subject"] for page in self.record["links"]}:
+            later_keys = (self.bodies[each]["operation"]["rekey"]["key"] for each in self.rekeys[book])
+            for key in (first_key_of(book), *later_keys):
+                bell = address_of(key or owner_of(book), owner_of(book))
+                body = ring_body(self.head, bell, [ZERO_HASH, *self.books[bell]][-1])
+                self.bodies[transfer_id(body)] = body
 
     def _snapshots_told(self) -> list[tuple[float, int]]:
         record = self.record
@@ -159,9 +183,12 @@ class Truth:
             if part
         ]
 
+    def _entries_of(self, deposit: str | None) -> list[Json]:
+        return list((self.deposits.get(deposit) or self._like_deposits[deposit])["entries"]) if deposit else []
+
     def _credit(self, number: int, deposit: str) -> None:
         self.credited_in[deposit] = number
-        for at, entry in enumerate((self.deposits.get(deposit) or self._like_deposits[deposit])["entries"]):
+        for at, entry in enumerate(self._entries_of(deposit)):
             self._make(number, deposit, entry_id(MadeBy.DEPOSIT, deposit, at), entry, {"deposit": int(entry["amount"])})
             self._deposited[asset_of(entry)] += int(entry["amount"])
 
@@ -184,6 +211,8 @@ class Truth:
         return address if address == address_of(owner, key) else address_of(owner)
 
     def _apply(self, header: Json, transfer: str) -> str | None:
+        if transfer not in self.bodies:
+            self._learn_rings()
         number, body = header["number"], self.bodies.get(transfer)
         self.saved_in.setdefault(transfer, number)
         if body is None:
@@ -199,6 +228,8 @@ class Truth:
         if flaws_of(body) or not is_balanced(body, inputs.values()):
             return "it is malformed or unbalanced"
         self._pay_out(number, transfer, body, self._take_in(number, transfer, inputs))
+        if self.pays_the_left_out(body):
+            return "it pays a member that a stay has left out"
         if not is_valid_at(body, header["ledger_height"]):
             return "it is outside its interval"
         return offer_flaw(body, inputs)
@@ -240,11 +271,39 @@ class Truth:
             else:
                 self._make(number, transfer, entry_id(MadeBy.TRANSFER, transfer, at), out, parts[at])
 
+    def pays_the_left_out(self, body: Json) -> bool:
+        payees = (out["address"] for out in body["outputs"] if not out.get("to_main_ledger"))
+        return bool(self.left_out) and any(owner_of(address) in self.left_out for address in payees)
+
+    def ended_life(self, header: Json, paid_out: dict[int, Counter[str]]) -> Life:
+        life = life_id(editions(self.manifest)[: header.get("edition", 0) + 1][-1]) if self.stays else self.head
+        return Life(life, header["number"], self.funds_keys(header), paid_out)
+
+    def _stay(self, last: Json, manifest: Json) -> None:
+        """Drops all that no stayer owns, and passes over the deposits that the ledger has refunded."""
+        stayers, paid_out = set(funds_keys(manifest)), defaultdict[int, Counter[str]](Counter)
+        for entry in self.entries.values():
+            if entry.spent_by is None and (owner := owner_of(entry.address)) not in stayers:
+                entry.spent_in, entry.spent_by = last["number"] + 1, BY_A_STAY
+                self._change(entry.spent_in, entry, -1)
+                paid_out[entry.asset][owner] += entry.amount
+                self._withdrawn[entry.asset] += entry.amount
+        self.lives.append(self.ended_life(last, paid_out))
+        self.left_out |= set(self.funds_keys(last)) - stayers
+        for _ in range(manifest["amends"]["life"]["begins"]["refunds"]):
+            for refund in self._entries_of(self._deposit_ids.get(self._deposit_numbers)):
+                self._deposited[asset_of(refund)] += int(refund["amount"])
+                self._withdrawn[asset_of(refund)] += int(refund["amount"])
+            self._deposit_numbers += 1
+
     def _run(self, header: Json, transfers: list[str]) -> None:
         number = header["number"]
-        for deposit_number in range(len(self.credited_in), header["deposits"]["count"]):
+        if number - 1 in self.stays and number - 1 in self.headers:
+            self._stay(self.headers[number - 1], self.stays[number - 1])
+        for deposit_number in range(self._deposit_numbers, header["deposits"]["count"]):
             if deposit_number in self._deposit_ids:
                 self._credit(number, self._deposit_ids[deposit_number])
+                self._deposit_numbers += 1
         for transfer in transfers:
             if why := self._apply(header, transfer):
                 self.broken_rules.append(f"snapshot {number} applies {transfer}, though {why}")
@@ -255,7 +314,7 @@ class Truth:
             rows[asset] = Totals(members, others, self._deposited[asset], self._withdrawn[asset])
             leaves -= sum(total > 0 for total in members)
         counts = [header[part]["count"] for part in ("other_owners", "deposits", "withdrawals")]
-        if (replayed := (rows, [leaves, len(self.credited_in), self._withdrawal_numbers])) != (
+        if (replayed := (rows, [leaves, self._deposit_numbers, self._withdrawal_numbers])) != (
             signed := (totals, counts)
         ):
             self.broken_rules.append(f"snapshot {number} has the totals {signed}, but its transfers give {replayed}")
@@ -263,6 +322,11 @@ class Truth:
     def is_kept(self, snapshot: int, time: float) -> bool:
         """An older release prunes history. From the upgrade on, all that was left is kept."""
         return any(kept["first"] <= snapshot and kept["t"] <= time for kept in self.record["history_kept"])
+
+    def last_of(self, node: int) -> float:
+        """The last snapshot before a stay left this node's member out."""
+        stays = zip(self.record["stay"], self.stays, strict=False)
+        return next((last for stay, last in stays if node in stay["left_out"]), inf)
 
     def lost_data(self, node: int, since: float, until: float) -> bool:
         """Whether the member's disk may lack, at `until`, something that it had at `since`."""

@@ -130,6 +130,11 @@ def owner_of(address: str) -> str:
     return address_bytes(address)[1:33].hex()
 
 
+def first_key_of(account: str) -> str:
+    """The account key in the address, or else the owner's."""
+    return address_bytes(account)[34:66].hex() or owner_of(account)
+
+
 def is_sub_account(address: str) -> bool:
     return address_bytes(address)[0] == 2
 

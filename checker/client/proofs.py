@@ -2,7 +2,7 @@
 
 from itertools import dropwhile
 
-from .codec import Json, Reader, counted, digest, entry_bytes, optional, raw, signed_by, sized, u8, u32, u64
+from .codec import Json, Reader, counted, digest, entry_bytes, optional, raw, signed_by, sized, u8, u32, u64, u128
 from .headers import header_bytes, header_hash, read_header, totals_of
 
 
@@ -20,7 +20,28 @@ def manifest_hash(manifest: Json) -> str:
             u32(each["asset"]) + sized(each["code"].encode()) + u8(each["decimals"]) + u64(each["min_deposit"])
             for each in manifest.get("assets", [])
         )
+    if manifest["version"] > 2:
+        data += _life_bytes(manifest["amends"]["life"])
     return digest("head", data)
+
+
+def _life_bytes(life: Json) -> bytes:
+    if "continues" in life:
+        return u8(2) + raw(life["continues"])
+    after, refunded = life["begins"]["after"], sorted((int(k), v) for k, v in life["begins"]["refunded"].items())
+    data = u8(1) + u64(after["number"]) + raw(after["hash"]) + u64(life["begins"]["refunds"])
+    return data + counted(u32(asset) + u128(total) for asset, total in refunded)
+
+
+def beginning(manifest: Json) -> Json | None:
+    """None unless a stay made it."""
+    begins: Json | None = manifest.get("amends", {}).get("life", {}).get("begins")
+    return begins
+
+
+def life_id(manifest: Json) -> str:
+    life: Json = manifest.get("amends", {}).get("life", {})
+    return manifest_hash(manifest) if "begins" in life else life.get("continues") or head_id(manifest)
 
 
 def _amends_bytes(amends: Json) -> bytes:
@@ -78,6 +99,9 @@ def signatures_flaw(manifest: Json, certificate: Json) -> str | None:
     header = certificate["header"]
     if header["head"] != head_id(manifest) or not (since := editions_from(manifest, header)):
         return "it is of another head"
+    last = next((begins["after"] for begins in map(beginning, since[1:]) if begins), None)
+    if last and header["number"] >= last["number"] and header_hash(header) != last["hash"]:
+        return "a stay has undone it"
     keys = head_keys(since[0])
     if len(keys) != len(certificate["signatures"]):
         return "it lacks one signature for each member"

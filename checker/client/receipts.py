@@ -3,7 +3,7 @@
 from .codec import Json, digest, raw, signed_by, u64
 from .headers import header_hash, landmarks_hash, outer_hash
 from .merkle import parent, proves
-from .proofs import beat_signed_by, editions_from, head_keys, signatures_flaw
+from .proofs import beat_signed_by, editions_from, head_id, head_keys, signatures_flaw
 from .transfers import transfer_id
 
 OPEN_ROUNDS = 64
@@ -58,16 +58,24 @@ def _leads_to(descent: Json, header: Json) -> bool:
 
 def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | None:
     """`settled` is the head's final header, if the verifier has seen it settle."""
-    if flaw := signatures_flaw(manifest, receipt["certificate"]):
-        return flaw
     own, certified = receipt_header(receipt), receipt["certificate"]["header"]
     if (chain := chain_of(receipt)) is None:
         return "its links are broken"
+    # After a stay, the links may lead through the final header of the verifier's life.
+    passes_end = (
+        settled is not None
+        and settled["number"] < certified["number"]
+        and (settled["head"], chain.get(settled["number"])) == (head_id(manifest), header_hash(settled))
+    )
+    if not passes_end and (flaw := signatures_flaw(manifest, receipt["certificate"])):
+        return flaw
     if receipt.get("transfer") and transfer_id(receipt["transfer"]) != receipt["id"]:
         return "its transfer has another id"
     leaf = receipt["id"] if own.get("version") == 1 else parent(receipt.get("salt") or "", receipt["id"])
     if not proves(leaf, receipt["index"], own["transfer_count"], receipt["proof"], own["transfers_root"]):
         return "its proof does not lead to the root"
+    if passes_end:
+        return None
     its, *later = map(head_keys, editions_from(manifest, certified))
     # The last snapshots before a turn may be saved by the next manifest's members.
     holders = [

@@ -9,7 +9,11 @@ FLAWS = (
     *("not_for_main_ledger", "too_many_withdrawals", "malformed_rekey", "malformed_link"),
     "withdrawal_to_sub_account",
 )
-REJECTIONS = {1: "unbalanced", 2: "input_spent", 3: "expired", 4: "head_settled", 5: "input_never_made"}
+REJECTIONS = dict(
+    enumerate(
+        ["unbalanced", "input_spent", "expired", "head_settled", "input_never_made", "payee_left", "owner_left"], 1
+    )
+)
 REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet", 6: "upgrading", 7: "amending"}
 REASONS = {
     1: "bad_witness",

@@ -30,6 +30,11 @@ def rekey_body(head: str, account: str, key: str, rekeys: int) -> Json:
     return {"version": 1, "inputs": [spent], "outputs": [], "fee": "0", "operation": {"rekey": rekey}}
 
 
+def ring_body(head: str, bell: str, last: str) -> Json:
+    link = {"book": bell, "from": bell, "note": ""}
+    return {"version": 1, "inputs": [tip_id(head, bell, last)], "outputs": [], "fee": "0", "operation": {"link": link}}
+
+
 def money(amount: int, asset: int) -> Json:
     return {"amount": str(amount)} | ({"asset": asset} if asset else {})
 

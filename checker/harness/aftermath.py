@@ -76,13 +76,13 @@ async def record_deposits(cluster: Cluster) -> None:
 async def record_ledger(cluster: Cluster, traders: Traders) -> None:
     ledger, operations, congested, height = cluster.ledger, list[Json](), list[int](), 1
     await ledger.insist("/v1/admin/config", {"block_ms": NO_BLOCKS_MS})
-    while blocks := await ledger.insist(f"/v1/blocks?from={height}"):
+    while blocks := await ledger.insist(f"/v1/blocks?from={height}&lives=1"):
         for block in blocks:
             if int(block["clearing_fee"]) >= DISPUTE_FEE:
                 congested.append(block["height"])
             for transaction in block["transactions"]:
                 operation = transaction["transfer"]["body"].get("operation") or {}
-                for name in operation:
+                for name in [it for it in operation if operation[it].get("head") != cluster.other_head]:
                     certificate = operation[name].get("certificate")
                     withdrawals = certificate["header"]["withdrawals"]["count"] if certificate else 0
                     operations.append({"height": block["height"], "name": name, "withdrawals": withdrawals})
@@ -96,7 +96,7 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
         assets |= dict.fromkeys(found, asset)
     cluster.recorder.write(
         "ledger",
-        head=await ledger.insist(f"/v1/heads/{cluster.head}"),
+        head=await ledger.insist(f"/v1/heads/{cluster.life}"),
         supplies=await _supplies(cluster),
         operations=operations,
         congested=congested,

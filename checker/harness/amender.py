@@ -1,4 +1,4 @@
-"""Changes the head's members, keys and terms, by the steps of docs/amend.md."""
+"""Changes the head's members, keys and terms, by the steps of docs/operate/amend.md."""
 
 import asyncio
 import itertools
@@ -13,7 +13,7 @@ from ..client.codec import Key
 from ..client.headers import STEPS
 from ..client.proofs import editions, manifest_hash
 from ..client.transfers import output, sign
-from .cluster import ASSETS, BLOCK_MS, DISPUTE_FEE, FIRST_JOINER, Node, read_key
+from .cluster import ASSETS, DISPUTE_FEE, FIRST_JOINER, Node, read_key
 from .service import until
 from .traders import Traders
 
@@ -143,9 +143,9 @@ class Amender:
         await self.begin("join")
         assert self._joiner
         # The turn is at least a dozen blocks away, and the fuel must be gone by then.
-        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": 4 * BLOCK_MS})
+        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": 4 * self.cluster.plan.block_ms})
         await self._take_fuel(self._joiner)
-        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": BLOCK_MS})
+        await self.cluster.ledger.insist("/v1/admin/config", {"block_ms": self.cluster.plan.block_ms})
 
         async def turned() -> bool:
             header = (await self.cluster.members[0].insist("/v1/exit-kit"))["certificate"]["header"]

@@ -11,6 +11,8 @@ from .traders import Traders
 
 SAMPLED_TRANSFERS = 150
 FEED_STRETCHES = 8
+# So many of the largest transfers fit into a frame of 1 MiB.
+RESENT_AT_ONCE = 60
 
 
 async def read_history(node: Node, first: int, last: int) -> str:
@@ -48,8 +50,9 @@ async def audit(node: Node, traders: Traders, rng: random.Random) -> None:
     left = rng.sample(saved, min(SAMPLED_TRANSFERS, len(saved)))
 
     async def resent() -> bool:
-        answers = await traders.submitter.pipeline(node, left) if left else []
-        left[:] = [transfer for transfer, answer in zip(left, answers, strict=True) if answer["outcome"] != "saved"]
+        frame = left[:RESENT_AT_ONCE]
+        answers = await traders.submitter.pipeline(node, frame) if frame else []
+        left[: len(frame)] = [it for it, answer in zip(frame, answers, strict=True) if answer["outcome"] != "saved"]
         return not left
 
     await until(f"{node.folder.name} answered resends of saved transfers", resent)

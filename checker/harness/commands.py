@@ -9,6 +9,8 @@ import shutil
 from ..client.codec import Json
 from .wallet import ACCOUNTS, WalletCallers
 
+TRIES_AFTER_A_STAY = 8
+
 
 class Commands:
     def __init__(self, callers: WalletCallers, rng: random.Random) -> None:
@@ -25,7 +27,7 @@ class Commands:
         self.cluster.recorder.write("wallet_accounts", accounts=[self.address])
 
     def _order(self, **fields: bool) -> Json:
-        order = {"id": f"command-{next(self._numbers)}", "to": self.rng.choice(self.traders.addresses)}
+        order = {"id": f"command-{next(self._numbers)}", "to": self.rng.choice(self.traders.payees)}
         whole: Json = order | {"amount": str(self.rng.randint(1, 1000)), "withdrawal": False, **fields}
         self.cluster.recorder.write("wallet_order", **whole)
         return whole
@@ -48,7 +50,11 @@ class Commands:
         return False
 
     async def _until_paid(self, order: Json) -> None:
-        while self.traders.active:
+        """Or until a stay, after which it may have failed for good."""
+        life = self.cluster.life
+        for _ in itertools.count() if life == self.cluster.head else range(TRIES_AFTER_A_STAY):
+            if not self.traders.active or life != self.cluster.life:
+                return
             if await self._pay(order):
                 return self._paid.append(order)
             await asyncio.sleep(self.rng.uniform(0.1, 1))

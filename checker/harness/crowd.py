@@ -10,7 +10,7 @@ from pathlib import Path
 
 import aiohttp
 
-from ..client.codec import Key
+from ..client.codec import Key, address_of
 from ..client.transfers import MadeBy, Transfer, entry_id, output, sign
 from ..record import Recorder
 from .cluster import Cluster
@@ -21,8 +21,10 @@ from .traders import FINAL, Coin, Traders
 WORKER_PER_S = 2500
 OWNERS = 600
 # Each coin has one transfer open at a time, so they bound the backlog in a stall.
-FIRST_COINS, PIECES = 16, 250
+FIRST_COINS, PIECES = 32, 125
 TICK_S = 0.01
+# An answer is owed on a live connection. Resends of the whole backlog would take all of the workers' time.
+PATIENCE_S = 30
 TAGS_PER_WORKER = 10**9
 
 
@@ -36,7 +38,7 @@ class Share:
     folder: Path
     started: float
     members: list[tuple[int, str, str]]
-    secrets: list[bytes]
+    secrets: dict[str, bytes]
     coins: list[Coin]
     asks_advice: bool
 
@@ -46,7 +48,7 @@ class Worker:
         self.recorder, self.rng = recorder, random.Random(f"{share.seed}/crowd/{share.number}")
         self.per_s, self.coins = share.per_s, deque(share.coins)
         self.members = [Api(url, http, token, index) for index, url, token in share.members]
-        self.keys = {key.address: key for key in map(Key, share.secrets)}
+        self.keys = {address: Key(secret) for address, secret in share.secrets.items()}
         self.addresses = list(self.keys)
         self.submitter = Submitter(recorder, self.rng, share.asks_advice, (share.number + 1) * TAGS_PER_WORKER)
         self.active = False
@@ -62,7 +64,8 @@ class Worker:
         while transfers:
             # Uneven: the first members get most.
             member = self.members[int(len(self.members) * self.rng.random() ** 2)]
-            answered = list(zip(transfers, await self.submitter.pipeline(member, transfers), strict=True))
+            answers = await self.submitter.pipeline(member, transfers, patience_s=PATIENCE_S)
+            answered = list(zip(transfers, answers, strict=True))
             for transfer, answer in answered:
                 if answer["outcome"] == "saved":
                     paid = transfer.body["outputs"][0]
@@ -120,8 +123,13 @@ class Crowd:
     async def _start_worker(self, traders: Traders, number: int, count: int) -> None:
         cluster, plan = self.cluster, self.cluster.plan
         rng = random.Random(f"{plan.seed}/crowd keys/{number}")
-        secrets = [rng.randbytes(32) for _ in range(OWNERS)]
-        addresses, coins = [Key(secret).address for secret in secrets], []
+        secrets, coins = dict[str, bytes](), []
+        # A stay would pay outside owners out, so there the keys are one member's accounts. One page lists them all.
+        member = cluster.members[0].keys["funds"]
+        for _ in range(OWNERS // count if plan.stays else OWNERS):
+            key = Key(secret := rng.randbytes(32))
+            secrets[address_of(member.public, key.public) if plan.stays else key.address] = secret
+        addresses = list(secrets)
         for coin in await traders.fund(traders.addresses[:1] * FIRST_COINS):
             amount, owners = coin.amount // PIECES, rng.choices(addresses, k=PIECES)
             split = traders.build([coin], [output(amount, owner) for owner in owners], valid_until=None)

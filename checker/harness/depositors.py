@@ -9,11 +9,11 @@ from pathlib import Path
 
 from .traders import Traders
 
-NOT_DEPOSITED = ("nothing was deposited", "the money is still on the main ledger")
+NOT_DEPOSITED = ("nothing was deposited", "this run deposited nothing", "the money is still on the main ledger")
 
 
 async def _race(traders: Traders, rng: random.Random, folder: Path) -> None:
-    cluster, amount, to = traders.cluster, rng.randint(100, 999), rng.choice(traders.addresses)
+    cluster, amount, to = traders.cluster, rng.randint(100, 999), rng.choice(traders.payees)
     key = await cluster.keygen(folder / "whole.key")
     # A grant that was repeated after the ledger's crash would leave change.
     await cluster.ledger.post("/v1/admin/faucet", [{"amount": str(amount + 1), "address": key.address}])
@@ -23,7 +23,7 @@ async def _race(traders: Traders, rng: random.Random, folder: Path) -> None:
 
     async def command(number: int) -> None:
         """Run again after every failure that leaves the outcome open, as the docs say."""
-        while traders.active and results[number] is None:
+        while traders.active and results[number] is None and to in traders.payees:
             node = rng.choice(cluster.machines)
             options = ["--key", "whole.key", "--to", to, "--fee", 1, "--id", number, "--timeout", rng.choice([0, 1, 4])]
             options += ["--url", node.url, "--token-file", node.token_file]

@@ -52,7 +52,7 @@ class Ending:
 
     async def _head(self) -> Json:
         t0 = self.cluster.recorder.now()
-        head: Json = await self.ledger.insist(f"/v1/heads/{self.cluster.head}")
+        head: Json = await self.ledger.insist(f"/v1/heads/{self.cluster.life}")
         if head["settled_height"] is None:
             self.cluster.recorder.write("unsettled", t0=t0)
         return head
@@ -68,7 +68,7 @@ class Ending:
 
     async def _close_stale(self) -> None:
         cheat = self.cheat.keys["head"]
-        close = {"head": self.cluster.head, "by": cheat.public, "certificate": self.old_certificate}
+        close = {"head": self.cluster.life, "by": cheat.public, "certificate": self.old_certificate}
         inputs = await self.cluster.faucet(cheat.address, [DISPUTE_FEE])
         transfer = sign(
             {"version": 1, "inputs": inputs, "outputs": [], "fee": str(DISPUTE_FEE), "operation": {"close": close}},

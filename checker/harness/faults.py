@@ -15,6 +15,7 @@ from .cluster import Node
 from .ledger_faults import bad_endpoint
 from .liar import Liar
 from .service import until
+from .stay import Stay
 from .traders import Traders
 from .upgrade import Upgrade, stage_next_release
 
@@ -26,13 +27,13 @@ LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "ro
 TWINS = ("twin", "twin_from_copy", "twin_while_paused")
 OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders", "replace_node", "go_on_with_two")
 AMENDMENTS = ("join", "leave", "rekey", "new_terms")
-# What strikes during one.
-MID_AMENDMENT = (*BRIEF, "empty_disk", "old_disk", "rot_log", "kill_all", "storm")
+# What strikes during one, or during a stay.
+MID_CHANGE = (*BRIEF, "empty_disk", "old_disk", "rot_log", "kill_all", "storm")
 FALSE_VOTES = ("hide_certificates", "withhold_holds", "false_holds", "forged_votes")
 LIES = ("false_votes", "odd_messages", "false_recovery")
 ALONE = (
     *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
-    *("tower_old_disk", "staged_upgrade", *TWINS, *OF_GROUPS, *AMENDMENTS, *LIES),
+    *("tower_old_disk", "staged_upgrade", "stay", *TWINS, *OF_GROUPS, *AMENDMENTS, *LIES),
 )
 ALL_FAULTS = [*MILD, *OF_ENDPOINTS, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
@@ -41,17 +42,17 @@ PAIRING_S = 2
 
 
 class Faults:
-    def __init__(self, traders: Traders, amender: Amender, liar: Liar, rng: random.Random) -> None:
+    def __init__(self, traders: Traders, amender: Amender, stay: Stay, liar: Liar, rng: random.Random) -> None:
         self.traders, self.cluster, self.readers, self.rng = traders, traders.cluster, traders.readers, rng
         self.recorder, self.amender, self.liar = traders.recorder, amender, liar
-        self._struck = 0
+        self._stay, self._struck = stay, 0
 
     async def _a_while(self) -> None:
         await asyncio.sleep(self.rng.choice([0.05, 0.3, 1.0, 2.0, 3.0, 6.5]))
 
     async def _group_goes_on(self, node: Node) -> None:
         """The fault of one node of a group lasts until the head has saved without it."""
-        if not node.is_lone:
+        if not node.is_lone and not self._stay.is_under_way:
             await self.cluster.until_it_saves_more(self.rng.choice(node.mates), f"without {node.folder.name}")
 
     @contextlib.asynccontextmanager
@@ -422,7 +423,7 @@ class Faults:
         """At one of its steps another fault strikes, often the member whose seat is changing."""
         await self.amender.begin(*changes)
         await self.amender.until_any_step()
-        name = self.rng.choice(MID_AMENDMENT)
+        name = self.rng.choice(MID_CHANGE)
         members = self._open_to(name)
         (member,) = self.rng.choices(members, [len(members) if each.is_changing else 1 for each in members])
         await self._strike(name, await self._node_of(member))
@@ -440,6 +441,15 @@ class Faults:
 
     async def new_terms(self, _: Node) -> None:
         await self._amend()
+
+    async def stay(self, _: Node) -> None:
+        async def strike() -> Node | None:
+            name = self.rng.choice(MID_CHANGE)
+            member = self.rng.choice(self._open_to(name))
+            await self._strike(name, await self._node_of(member))
+            return member if name in LOSSY and member.is_lone else None
+
+        await self._stay.run(strike)
 
     async def staged_upgrade(self, node: Node) -> None:
         """Another fault strikes about when the last process has the new program."""
@@ -494,7 +504,7 @@ class Faults:
             return cluster.members[:1] if cluster.plan.tower else []
         if (name in AMENDMENTS and not cluster.plan.amends) or (name in LIES and not cluster.liar):
             return []
-        if name == "staged_upgrade" and cluster.liar:
+        if (name == "staged_upgrade" and cluster.liar) or (name == "stay" and not cluster.plan.stays):
             return []
         if name in TWINS or name in OF_GROUPS:
             return [member for member in cluster.members if member.is_lone == (name in TWINS)]
@@ -526,13 +536,18 @@ class Faults:
     async def run(self, seconds: float, upgrade: Upgrade) -> None:
         """Deals the plan's faults from a shuffled deck, each at least once. One member always keeps its data."""
         faults = [name for name in self.cluster.plan.faults if self._open_to(name)]
+        others = [name for name in faults if name != "stay"]
         await self.back_up(self.rng.choice(self.cluster.machines))
         await self._until_healthy()
         while upgrade.waiting:
             await self._deal(self.rng.choice(BRIEF), faults)
             await upgrade.next_step()
-        deck, dealt, end = list[str](), 0, self.recorder.now() + seconds
+        # The first stay comes before the rest, so that every fault strikes a later life.
+        deck = [*self.rng.sample(others, len(others)), "stay"] if "stay" in faults else []
+        dealt, end = 0, self.recorder.now() + seconds
         least = self.cluster.plan.least_faults
         while faults and (self.recorder.now() < end or dealt < len(faults) or self._struck < least):
             deck, dealt = deck or self.rng.sample(faults, len(faults)), dealt + 1
-            await self._deal(deck.pop(), faults)
+            # A stay may have left out the last group.
+            if self._open_to(name := deck.pop()):
+                await self._deal(name, faults)

@@ -6,7 +6,7 @@ import random
 import shutil
 from collections.abc import AsyncIterator
 
-from .cluster import BLOCK_MS, NO_BLOCKS_MS, Cluster, Node
+from .cluster import NO_BLOCKS_MS, Cluster, Node
 from .service import passes
 
 
@@ -17,15 +17,15 @@ async def roll_back(cluster: Cluster, depth: int, erased: str) -> None:
 
 async def shake_ledger(cluster: Cluster, rng: random.Random, calm: asyncio.Event) -> None:
     while not await passes(calm, rng.uniform(3, 12)):
-        match rng.choice(["requeue", "requeue", "drop", "drop", "flood", "kill"]):
-            case "flood":
-                await cluster.ledger.post("/v1/admin/flood", {"fee": rng.choice(["50", "20000"]), "blocks": 6})
-            case "kill":
-                async with cluster.ledger.turn:
+        async with cluster.ledger.turn:
+            match rng.choice(["requeue", "requeue", "drop", "drop", "flood", "kill"]):
+                case "flood":
+                    await cluster.ledger.post("/v1/admin/flood", {"fee": rng.choice(["50", "20000"]), "blocks": 6})
+                case "kill":
                     await cluster.ledger.stop()
                     await cluster.ledger.start()
-            case erased:
-                await roll_back(cluster, rng.choice([1, 3, 7, 10, 10]), erased)
+                case erased:
+                    await roll_back(cluster, rng.choice([1, 3, 7, 10, 10]), erased)
 
 
 @contextlib.asynccontextmanager
@@ -37,7 +37,7 @@ async def bad_endpoint(cluster: Cluster, node: Node, behind_s: float | None) -> 
         async with cluster.ledger.turn:
             shutil.copytree(cluster.ledger.folder / "data", bad.folder / "data")
     bad.command = [cluster.ledger.command[0], "ledger", "--data", "data", "--listen", bad.port.address]
-    bad.command += ["--block-ms", str(BLOCK_MS if behind_s is None else NO_BLOCKS_MS)]
+    bad.command += ["--block-ms", str(cluster.plan.block_ms if behind_s is None else NO_BLOCKS_MS)]
     await bad.start()
     await bad.insist("/v1/info")
     await asyncio.sleep(behind_s or 0)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 from collections import deque
 from functools import partial
@@ -12,13 +13,9 @@ from ..client.codec import COIN, ZERO_HASH, Json, owner_of
 from ..client.stream import follow_frame, snapshots_in
 from ..client.transfers import transfer_id
 from .cluster import Cluster, Node
-from .service import NETWORK_ERRORS, Service, Stuck, until
+from .service import NETWORK_ERRORS, Service, until
 
 WIDE = "&all_assets=true&offers=true"
-
-
-def _archiving(node: Node) -> list[object]:
-    return ["archive", "save", "archive", "--url", node.url, "--token-file", node.token_file]
 
 
 class Readers:
@@ -135,20 +132,27 @@ class Readers:
             access = ["--url", node.url, "--token-file", node.token_file]
             access += ["--manifest", self.cluster.manifest_file, "--ledger", self.cluster.ledger_url(node)]
             access += ["--own-member"] * (self.rng.random() < 0.8)
-            with contextlib.suppress(Stuck):
-                statement = await self.cluster.cli(node.folder, "statement", *subject, *period, *access)
+            status, printed, _ = await self.cluster.try_cli(node.folder, "statement", *subject, *period, *access)
+            # An outside owner gets one for each life.
+            for statement in () if status else map(json.loads, printed.splitlines()):
                 self.recorder.write("statement", node=node.index, subject=subject[-1], asset=asset, reply=statement)
+
+    def _archiving(self, node: Node) -> list[object]:
+        past_a_stay = ["--manifest", self.cluster.manifest_file] * (self.cluster.life != self.cluster.head)
+        return ["archive", "save", "archive", "--url", node.url, "--token-file", node.token_file, *past_a_stay]
 
     async def keep_archive(self) -> None:
         while True:
             await asyncio.sleep(self.rng.uniform(1, 20))
-            node = self._any_node()
-            status, _, errors = await self.cluster.try_cli(self.cluster.folder, *_archiving(node))
+            # A member that was left out would end the archive.
+            node = self.rng.choice([node for node in self.cluster.nodes() if node not in self.cluster.left_out])
+            status, _, errors = await self.cluster.try_cli(self.cluster.folder, *self._archiving(node))
             self.recorder.write("archive", node=node.index, status=status, errors=errors[-300:], is_last=False)
 
     async def finish_archive(self, node: Node) -> None:
         cluster = self.cluster
-        await cluster.insist_on_cli("the archive was complete", *_archiving(node), "--ledger", cluster.ledger_url(node))
+        saving = [*self._archiving(node), "--ledger", cluster.ledger_url(node)]
+        await cluster.insist_on_cli("the archive was complete", *saving)
         verifying = ["archive", "verify", "archive", "--manifest", cluster.manifest_file]
         status, _, errors = await cluster.try_cli(cluster.folder, *verifying)
         self.recorder.write("archive", node=node.index, status=status, errors=errors[-300:], is_last=True)
@@ -189,7 +193,7 @@ class Readers:
             ("balance", address, f"/v1/addresses/{address}/balance", asset),
             ("entries", address, f"/v1/addresses/{address}/entries?limit={limit}", asset),
             ("owner_balance", owner, f"/v1/owners/{owner}/balance", asset),
-            ("accounts", owner, f"/v1/owners/{owner}/accounts", asset),
+            ("accounts", owner, f"/v1/owners/{owner}/accounts?limit=1000", asset),
             ("barrier", "", "/v1/barrier", COIN),
             ("latest", "", "/v1/snapshots/latest", COIN),
             ("exit_kit", "", "/v1/exit-kit", COIN),

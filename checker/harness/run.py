@@ -15,7 +15,7 @@ from ..record import Recorder
 from .aftermath import finish_payouts, question_survivor, record_deposits, record_ledger
 from .amender import Amender
 from .audit import audit, audit_all
-from .cluster import BLOCK_MS, Cluster, Node, Plan
+from .cluster import Cluster, Node, Plan
 from .commands import Commands
 from .crowd import Crowd
 from .depositors import make_like_deposits
@@ -28,6 +28,7 @@ from .liar import Liar
 from .market import Market
 from .readers import Readers
 from .service import Stuck
+from .stay import Stay
 from .traders import Traders
 from .upgrade import Upgrade
 from .wallet import WalletCallers
@@ -79,7 +80,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, spawn: Callable[..., list[async
 
     await cluster.start()
     grouped = [node.index for node in cluster.machines if not node.is_lone]
-    recorder.write("setup", plan=asdict(plan), manifest=cluster.manifest, block_ms=BLOCK_MS, grouped=grouped)
+    recorder.write("setup", plan=asdict(plan), manifest=cluster.manifest, block_ms=plan.block_ms, grouped=grouped)
     if not cluster.is_on_0_4:
         recorder.write("history_kept", first=1)
     if not plan.old_binary:
@@ -92,6 +93,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, spawn: Callable[..., list[async
     liar, false_apis = Liar(traders, rng("liar")), [FalseApi(cluster.liar, rng("api"))] if cluster.liar else []
     reading = spawn(*(api.serve() for api in false_apis))
     await asyncio.gather(wallet.set_up(), commands.set_up(), liar.start(), *(firm.set_up() for firm in market.firms))
+    stay = Stay(traders, rng("stays"), restored=[commands.address])
     payers = [*wallet.accounts.values(), commands.address]
     reading += spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
     reading += spawn(*(readers.follow_feed("addresses", address) for address in payers + market.accounts[:1]))
@@ -121,7 +123,8 @@ async def _drive(cluster: Cluster, crowd: Crowd, spawn: Callable[..., list[async
         print(f"The head is under load. Break its machines for the next {plan.seconds:.0f} s.", flush=True)
         await asyncio.sleep(plan.seconds)
     else:
-        await Faults(traders, amender, liar, rng("faults")).run(plan.seconds, Upgrade(cluster, rng("upgrade")))
+        faults = Faults(traders, amender, stay, liar, rng("faults"))
+        await faults.run(plan.seconds, Upgrade(cluster, rng("upgrade")))
     calm.set()
     await asyncio.gather(*shaking)
     await stop_load()
@@ -144,6 +147,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, spawn: Callable[..., list[async
         await amender.until_any_step()
     if plan.ending == JOINERS_ENDING:
         await amender.stall_at_the_turn()
+    old_certificate = stay.first_certificate or old_certificate
     ending = (HostedEnding if plan.hosts else Ending)(cluster, readers, liar, rng("ending"), old_certificate)
     await ending.run()
     await stop_load()

@@ -117,6 +117,11 @@ class Service(Api):
     def running(self) -> bool:
         return self.is_elsewhere or (self._process is not None and self._process.returncode is None)
 
+    @property
+    def runs_from_memory(self) -> bool:
+        """As a staged program does."""
+        return self._process is not None and os.readlink(f"/proc/{self._process.pid}/exe").startswith("/memfd:")
+
     async def start(self, disk_full: bool = False) -> None:
         def prepare() -> None:
             LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)

@@ -57,7 +57,9 @@ class Submitter:
         self.recorder.write("answer", tag=tag, answer=answer)
         return answer
 
-    async def pipeline(self, node: Api, transfers: list[Transfer], good_witness: bool = True) -> list[Json]:
+    async def pipeline(
+        self, node: Api, transfers: list[Transfer], good_witness: bool = True, patience_s: float = 3
+    ) -> list[Json]:
         """Sends them in order on one connection. An answer that comes too late for the caller is still recorded."""
         stream = await self._stream_to(node)
         if stream is None:
@@ -66,7 +68,7 @@ class Submitter:
         futures = [stream.unanswered.setdefault(tag, asyncio.Future()) for tag, _ in tagged]
         with contextlib.suppress(*NETWORK_ERRORS):
             await stream.socket.send_bytes(submit_frame(tagged))
-        await asyncio.wait(futures, timeout=3)
+        await asyncio.wait(futures, timeout=patience_s)
         return [future.result() if future.done() else NO_ANSWER for future in futures]
 
     async def _stream_to(self, node: Api) -> Stream | None:

@@ -6,7 +6,7 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from ..client.codec import COIN, Json, Key, address_of, asset_of
+from ..client.codec import COIN, Json, Key, address_of, asset_of, owner_of
 from ..client.transfers import MadeBy, Transfer, entry_id, money, output, sign
 from .cluster import Cluster, Node
 from .readers import Readers
@@ -17,6 +17,8 @@ COINS = 768
 COIN_AMOUNT = 10**9
 DUST_PER_TRANSFER = 298
 SCATTERED_AT_ONCE = 40
+# A stay pays coins out, and their holders learn that only by trying.
+TRIES_OF_A_MISSING_COIN = 4
 FINAL = ("saved", "rejected")
 
 
@@ -38,6 +40,8 @@ class Traders:
         self.made: list[Transfer] = []
         self.addresses: list[str] = []
         self.paid: set[str] = set()
+        # The addresses that can still be paid.
+        self.payees: list[str] = []
         for owner in [*(member.keys["funds"] for member in cluster.members), *(self.new_key() for _ in range(4))]:
             self.add_owner(owner)
         self.payees_on_ledger = [self.new_key().address for _ in range(3)]
@@ -48,7 +52,16 @@ class Traders:
         spenders = {owner.address: [owner], address_of(owner.public, account.public): [owner, account]}
         self.spenders |= spenders
         self.addresses += spenders
+        self.payees += spenders
         self.paid.update(spenders)
+
+    def give_up(self, owner: Key) -> None:
+        """A stay will leave it out. Transfers and the wallets' orders go on trying to pay it."""
+        self.payees[:] = [address for address in self.payees if owner_of(address) != owner.public]
+
+    async def restore(self, addresses: list[str]) -> None:
+        """After a stay, which has paid out all but the stayers' money."""
+        await asyncio.gather(self.fund(addresses), self._deal_coins())
 
     def new_key(self) -> Key:
         return Key(self.rng.randbytes(32))
@@ -72,7 +85,7 @@ class Traders:
         total = Counter({asset_of(entries[0]): sum(int(entry["amount"]) for entry in entries)})
         key, inputs = await self._key_with(total + Counter({COIN: 1}))
         deadline = (await self.cluster.ledger.insist("/v1/info"))["height"] + deadline_blocks
-        operation = {"head": self.cluster.head, "entries": entries, "refund": key.address, "deadline": deadline}
+        operation = {"head": self.cluster.life, "entries": entries, "refund": key.address, "deadline": deadline}
         transfer = sign(
             {"version": 1, "inputs": inputs, "outputs": [], "fee": "1", "operation": {"deposit": operation}}, [key]
         )
@@ -92,11 +105,14 @@ class Traders:
         await until("a first deposit was credited", credited)
         return [Coin(entry_id(MadeBy.DEPOSIT, deposit.id, at), COIN_AMOUNT, a) for at, a in enumerate(addresses)]
 
-    async def start(self) -> None:
+    async def _deal_coins(self) -> None:
         for coins in await asyncio.gather(
-            *(self.fund(self.rng.choices(self.addresses, k=64)) for _ in range(COINS // 64))
+            *(self.fund(self.rng.choices(self.payees, k=64)) for _ in range(COINS // 64))
         ):
             self.coins.extend(coins)
+
+    async def start(self) -> None:
+        await self._deal_coins()
         for left in range(self.cluster.plan.dust_entries // DUST_PER_TRANSFER, 0, -SCATTERED_AT_ONCE):
             await asyncio.gather(*(self._scatter(self.coins.popleft()) for _ in range(min(left, SCATTERED_AT_ONCE))))
             await self.readers.catch_up(self.readers.newest_told)
@@ -150,7 +166,8 @@ class Traders:
         for attempt in range(60):
             if answer and answer["outcome"] in FINAL:
                 return str(answer["outcome"])
-            if not self.active:
+            is_missing = answer and answer.get("code") == "input_missing" and attempt >= TRIES_OF_A_MISSING_COIN
+            if not self.active or (is_missing and self.cluster.life != self.cluster.head):
                 break
             await asyncio.sleep(min(0.05 * attempt, 0.5))
             answer = await self.submitter.send(self._any_node(), transfer)

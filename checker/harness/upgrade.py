@@ -12,6 +12,7 @@ from pathlib import Path
 from ..client.codec import Json
 from .audit import read_history
 from .cluster import Cluster, Node
+from .other_head import OtherHead
 from .service import Service, Stuck, until
 
 LINK_OPENING = b"headwater-link"
@@ -25,12 +26,16 @@ async def stage_next_release(cluster: Cluster, rng: random.Random) -> tuple[Path
     program = cluster.folder / "headwater-next"
     program.touch(0o755)
     await asyncio.to_thread(lambda: program.write_bytes(Path(cluster.binary).read_bytes().replace(old, new)))
+    await _stage(cluster, rng, program)
+    return program, f"{version}+{int(protocol) + 1}"
+
+
+async def _stage(cluster: Cluster, rng: random.Random, program: Path) -> None:
     targets: list[list[object]] = [[node.folder / "node.toml"] for node in cluster.machines]
     if cluster.plan.tower:
         targets.append([cluster.tower.folder / "data", "--fuel-key", cluster.tower.folder / "fuel.key"])
     for target in rng.sample(targets, len(targets)):
         await cluster.cli(cluster.folder, "upgrade", "stage", program, *target)
-    return program, f"{version}+{int(protocol) + 1}"
 
 
 class Upgrade:
@@ -39,6 +44,9 @@ class Upgrade:
         self.waiting: list[Callable[[], Awaitable[None]]] = []
         if cluster.is_on_0_4:
             self.waiting = [self._ledger_and_its_followers, self._wallet]
+        elif cluster.plan.old_binary and cluster.can_stage:
+            self.other_head = OtherHead(cluster)
+            self.waiting = [self._ledger_in_a_window, self._staged, self._wallet, self.other_head.until_settled]
         elif cluster.plan.old_binary:
             self.waiting = [self._ledger, *[self._tower] * cluster.plan.tower, self._members, self._wallet]
 
@@ -80,6 +88,27 @@ class Upgrade:
         if self.cluster.plan.tower:
             await self._tower()
         await self._members()
+
+    async def _ledger_in_a_window(self) -> None:
+        await self.other_head.close_stale()
+        await self._ledger()
+        await self.other_head.start_new_guard()
+
+    async def _staged(self) -> None:
+        """The installed program stages the new one, which is then put in its place."""
+        cluster, new = self.cluster, Path(self.cluster.new_binary)
+        guards = [*cluster.machines, *[cluster.tower] * cluster.plan.tower]
+        await _stage(cluster, self.rng, new)
+
+        async def have_switched() -> bool:
+            return all(each.running and each.runs_from_memory for each in guards)
+
+        await until("every node and the watchtower ran the new release", have_switched)
+        cluster.recorder.write("upgrade", process="nodes", before={}, after={})
+        await cluster.until_saving()
+        cluster.binary = cluster.new_binary
+        for each in guards:
+            each.command[0] = cluster.new_binary
 
     async def _members(self) -> None:
         cluster = self.cluster

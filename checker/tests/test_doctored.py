@@ -29,6 +29,7 @@ from .sample import (
     rounds,
     sample,
 )
+from .stay_sample import CRUX, OF_OUTSIDER, OUTSIDER, TO_CRUX, stay_sample
 from .trade_sample import trade_sample
 
 REMOVE = object()
@@ -271,6 +272,44 @@ TRADE_LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("amendments_take_every_step", "hurried", {"round/65/header/changing/step": "announcing"}),
     ("amendments_need_everyone", "one never approved", {"approval/1": REMOVE}),
 ]
+STAY_LIES: list[tuple[str, str, dict[str, Any]]] = [
+    ("chain_obeys_rules", "an outside owner stays", {"round/1/header/other_owners": {"total": 100, "count": 1}}),
+    ("chain_obeys_rules", "a refund is credited", {"round/1/header/member_totals": [100, 7]}),
+    ("chain_obeys_rules", "what was paid out is spent", {"round/66/transfers/+": OF_OUTSIDER}),
+    (
+        "chain_obeys_rules",
+        "the left out is paid in the head",
+        {
+            "round/66/transfers": [TO_CRUX],
+            "round/66/header/member_totals": [0, 0],
+            "round/66/header/other_owners": {"total": 100, "count": 1},
+        },
+    ),
+    ("payouts_are_exact", "the left out is short", {f"ledger/0/entries/{CRUX}": {}}),
+    ("payouts_are_exact", "an outside owner is paid twice", {f"ledger/0/entries/{OUTSIDER}/again": "100"}),
+    ("payouts_are_exact", "a stayer is paid out too", {f"ledger/0/entries/{ACME}": {"early": "100"}}),
+    ("rejected_is_proven", "a payee that stays", {"answer/2/answer/code": "payee_left"}),
+    ("rejected_is_proven", "an owner that stays", {"answer/1/answer/code": "owner_left"}),
+    ("rejected_is_proven", "before the stay", {"stay/0/t": 7.5}),
+    ("refusals_are_true", "missing before the stay", {"stay/0/t": 7.5, "sent/2": REMOVE, "answer/2": REMOVE}),
+    ("pending_is_followed_up", "a stayer in doubt", {"sent/4/node": 1}),
+    ("history_is_consulted", "a stayer in doubt", {"sent/4/node": 1}),
+    ("reads_are_fresh", "the left out shows another's", {"balance/0/subject": ACME}),
+    ("reads_are_fresh", "a stayer shows the old life", {"balance/0/node": 0}),
+    ("reads_are_true", "paid out and still there", {"balance/1/reply": {"snapshot": 2, "amount": "100", "entries": 1}}),
+    ("each_member_can_enforce", "a stayer's old kit", {"exit_kit/1/node": 0}),
+    ("each_member_can_enforce", "the left out is behind", {"exit_kit/1/reply/certificate/header/number": 0}),
+    ("amendments_take_every_step", "an edition with no stay", {"round/66/header/edition": 2}),
+    ("stays_are_as_ordered", "another list", {"stay/0/stayers/1": REMOVE}),
+    ("stays_are_as_ordered", "no order", {"stay/0": REMOVE}),
+    ("stays_are_as_ordered", "a transfer that nobody signed", {"round/65/header/transfer_count": 1}),
+    ("stays_take_one_window", "a block early", {"ledger/0/operations/1/height": 54}),
+    ("stays_take_one_window", "a flooded block counts", {"ledger/0/congested": [11]}),
+    ("stays_take_one_window", "no close", {"ledger/0/operations/0": REMOVE}),
+    ("stayers_wallets_go_on", "a payee that stays", {"wallet_order/0/to": BOLT}),
+    ("stayers_wallets_go_on", "a withdrawal", {"wallet_order/0/withdrawal": True}),
+    ("stayers_wallets_go_on", "taken for a settlement", {"wallet/0/reply/code": "head_settled"}),
+]
 
 
 def doctored(edits: dict[str, Any], true: Callable[[], Record] = sample) -> Record:
@@ -301,16 +340,23 @@ def test_a_lie_is_caught(check: str, edits: dict[str, Any]) -> None:
 
 
 @pytest.mark.parametrize(
-    ("name", "edits"), [pytest.param(name, edits, id=f"{name}: {lie}") for name, lie, edits in TRADE_LIES]
+    ("name", "edits", "true"),
+    [
+        pytest.param(name, edits, true, id=f"{name}: {lie}")
+        for lies, true in ((TRADE_LIES, trade_sample), (STAY_LIES, stay_sample))
+        for name, lie, edits in lies
+    ],
 )
-def test_a_lie_about_a_trade_or_an_amendment_is_caught(name: str, edits: dict[str, Any]) -> None:
+def test_a_lie_about_a_trade_an_amendment_or_a_stay_is_caught(
+    name: str, edits: dict[str, Any], true: Callable[[], Record]
+) -> None:
     (check,) = (check for check in CHECKS if check.__name__ == name)
-    assert not list(check(Truth(doctored({}, trade_sample))))
-    assert list(check(Truth(doctored(edits, trade_sample))))
+    assert not list(check(Truth(doctored({}, true))))
+    assert list(check(Truth(doctored(edits, true))))
 
 
 def test_every_check_has_a_lie_and_a_promise() -> None:
     readme = (Path(__file__).parents[1] / "README.md").read_text()
     for check in CHECKS:
-        assert check.__name__ in {name for name, _, _ in LIES + TRADE_LIES}
+        assert check.__name__ in {name for name, _, _ in LIES + TRADE_LIES + STAY_LIES}
         assert f"`{check.__name__}`" in readme

@@ -5,10 +5,12 @@ from typing import Any
 import pytest
 
 from ..checks import judge
+from ..checks.chain import chain_obeys_rules
 from ..checks.reads import feed_cursors_agree, feed_is_exact
 from ..checks.replay import Truth
-from ..client.transfers import MadeBy, entry_id, output, transfer_id
-from .sample import ACME, BOLT, COINS, PAYMENT, RECEIVED, body, sample
+from ..client.codec import ZERO_HASH, address_of, owner_of
+from ..client.transfers import MadeBy, entry_id, output, ring_body, transfer_id
+from .sample import ACME, BOLT, COINS, HEAD, PAYMENT, RECEIVED, body, sample
 from .test_doctored import REMOVE, doctored
 
 UPGRADED_AT = 20
@@ -61,3 +63,25 @@ def test_change_may_be_called_received_only_in_pages_read_before_the_upgrade() -
     for check in (feed_is_exact, feed_cursors_agree):
         assert not list(check(read_as(old, new)))
         assert list(check(read_as(old, new, (UPGRADED_AT + 2, "received"))))
+
+
+def rings(book: str, count: int, **changes: object) -> list[str]:
+    bell, ids = address_of(owner_of(book), owner_of(book)), [ZERO_HASH]
+    for _ in range(count):
+        ids.append(transfer_id(ring_body(HEAD, bell, ids[-1]) | changes))
+    return ids[1:]
+
+
+@pytest.mark.parametrize(
+    ("unlisted", "is_excused"),
+    [
+        (rings(ACME, 2), True),
+        (rings(ACME, 2)[1:], False),
+        (rings(BOLT, 1), False),
+        (rings(ACME, 1, outputs=[output(1, BOLT)]), False),
+    ],
+)
+def test_only_the_next_ring_of_a_known_books_bell_needs_no_maker(unlisted: list[str], is_excused: bool) -> None:
+    record = doctored({})
+    record["round"][2]["transfers"] += unlisted
+    assert (not list(chain_obeys_rules(Truth(record)))) == is_excused

@@ -46,6 +46,17 @@ def test_trades_hold_while_a_firm_joins(tmp_path: Path) -> None:
     assert covered["trades"].keys() >= {"offer:saved", "reservation:saved"}
 
 
+def test_promises_hold_through_a_stay(tmp_path: Path) -> None:
+    plan = replace(plan_for(0, 0, "stale_close", ["stay"]), members=3, traders=4, dust_entries=600, stays=True)
+    covered = checked(tmp_path, plan)
+    assert covered["events"]["stay"] >= 1
+    assert "rejected:payee_left" in covered["answers"]
+
+
 def test_pages_need_no_finality_after_a_stalled_turn(tmp_path: Path) -> None:
     plan = replace(plan_for(6, 0, "stalled_turn", ["kill"]), members=2, traders=4, amends=True)
     checked(tmp_path, plan)
+
+
+def test_promises_hold_for_two_wallets_that_know_nothing_of_each_other(tmp_path: Path) -> None:
+    checked(tmp_path, replace(plan_for(0, 0, "stale_close", ["pause"]), members=2, traders=4, wallets="rivals"))

@@ -7,7 +7,15 @@ import pytest
 
 from ..client.codec import Json, Reader
 from ..client.headers import header_bytes, header_hash, read_header
-from ..client.proofs import certificate_bytes, certificate_flaw, head_id, manifest_hash, skim_certificate
+from ..client.proofs import (
+    certificate_bytes,
+    certificate_flaw,
+    editions,
+    head_id,
+    life_id,
+    manifest_hash,
+    skim_certificate,
+)
 from ..client.receipts import receipt_flaw
 from ..client.transfers import transfer_id
 
@@ -48,3 +56,15 @@ def test_it_follows_amendments() -> None:
         assert skim_certificate(Reader(certificate_bytes(certificate)))[1] == header_hash(certificate["header"])
     for case in AMENDMENTS["receipts"]:
         assert (receipt_flaw(manifest, case["receipt"], None) is None) == (case["error"] is None), case["name"]
+
+
+def test_it_follows_stays() -> None:
+    stay = json.loads((Path(__file__).parents[2] / "vectors/stay.json").read_text())
+    manifest, amended = stay["manifest"], stay["amended"]
+    assert (manifest_hash(manifest), manifest_hash(amended)) == (stay["life"], stay["amended_hash"])
+    assert life_id(amended) == life_id(manifest) == stay["life"]
+    for case in stay["certificates"]:
+        assert (certificate_flaw(amended, case["certificate"]) is None) == (case["error"] is None), case["name"]
+    for case in stay["receipts"]:
+        known = editions(manifest)[case["edition"]]
+        assert (receipt_flaw(known, case["receipt"], case["settled"]) is None) == (case["error"] is None), case["name"]

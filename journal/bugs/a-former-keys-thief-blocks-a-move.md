@@ -1,6 +1,6 @@
 # A former key's thief bars a new wallet, and blocks its move
 
-**Open.** Only the way round it has been mended: take the address out of the file, and run the move again.
+**Gone in 0.10.0,** [with the move](../decisions/deleting-the-move.md). Until then, only the way round it was mended: take the address out of the file, and run the move again.
 
 **Found by** a model tester, on real processes.
 

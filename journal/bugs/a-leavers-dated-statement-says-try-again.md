@@ -4,7 +4,7 @@
 
 **How it showed.** At the node of a firm that had left, `statement --to TIME` failed with "no certificate backs snapshot 133 yet: try again". The same command worked before it left.
 
-**Cause.** A search by time started at the snapshot that the status calls saved. But a leaver [shows nothing from the agreement on](../../docs/amend.md#a-firm-leaves), and an empty answer was taken for a certificate that is about to come.
+**Cause.** A search by time started at the snapshot that the status calls saved. But a leaver [shows nothing from the agreement on](../../docs/operate/amend.md#a-firm-leaves), and an empty answer was taken for a certificate that is about to come.
 
 **Fix.** At a leaver, history ends at its horizon. A period that ends before that gets its statement. Any other is refused for good, with the snapshot to end at, as the head has gone on without that node.
 

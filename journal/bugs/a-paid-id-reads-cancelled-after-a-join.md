@@ -1,6 +1,6 @@
 # A paid id reads `cancelled` after two books are joined
 
-**Fixed in 0.10.0, but the fix's cost is an open bug.**
+**Fixed in 0.10.0.** [A later rule](endings-that-a-wallet-could-have-written.md) has replaced this fix, and ended most of its cost.
 
 **Found by** the lead, a model, in the last sweep of the wallets' simulator, after the product was frozen. It has not been shown on real processes.
 
@@ -29,4 +29,4 @@ Our first excuse lacked the last two conditions, and the mutant `wallet-believes
 
 **Mutants.** With this rule, `wallet-orders-books-by-adoption` and `wallet-misses-a-completion` no longer give a false ending, but a needless `stopped`. Their stories sent the very order, which is `saved` either way. They now only look, and notice the loss as one of W3.
 
-**Tests.** `no_unpaid_ending_is_told_beside_an_older_payment` runs seeds 72053064 and 72102924, also without the rule. `no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_later` is the story.
+**Tests.** Seeds 72053064 and 72102924 showed it, and no longer do without the rule, as any change to the engine changes a seed's world. `no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_later` is the story.

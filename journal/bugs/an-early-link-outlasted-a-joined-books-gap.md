@@ -11,4 +11,4 @@ The book then adopted the command's book, whose payment was gone. What first ado
 
 **Cost.** None for the firm's own links: no wallet pays or cancels before those adoptions. Records that a journal already has stay as they are.
 
-**Test.** `a_thiefs_early_link_is_in_doubt_once_a_book_with_a_gap_is_joined`, which fails without the rule.
+**Test.** `a_thiefs_link_is_in_doubt_once_a_book_with_a_gap_is_joined`. [A wider rule](endings-that-a-wallet-could-have-written.md) now covers that too, so `a_thiefs_early_link_is_in_doubt_once_its_books_first_adoptions_are_gone` is the one that fails without this one.

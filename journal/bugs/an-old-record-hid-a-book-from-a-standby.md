@@ -10,4 +10,4 @@
 
 **Cost.** At its start, one more question for each account that is not bound yet. It tells no new ending meanwhile.
 
-**Test.** `an_old_record_does_not_hide_a_closed_book_from_a_standby`, which fails without the rule.
+**Test.** `an_old_record_does_not_hide_a_closed_book_from_a_standby`, which failed without the rule. [A wider one](endings-that-a-wallet-could-have-written.md) has replaced it.

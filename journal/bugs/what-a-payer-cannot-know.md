@@ -10,4 +10,4 @@
 | A payment to a plain address is saved in a head where the payee has no node. | A first payment to a new customer who holds their own key. | Refusing owners that are not members, or that the head has not seen, refuses that customer. Refusing all plain addresses stops every stored payee and every client of 0.6.0, and a payer would just convert them. The money is not lost: it is the payee's at the head's end, and they can spend it through any member. |
 
 What does help is already done: one `--journal` for all keys and heads, `former`, a `created_at` that is kept, and addresses that name their head, which every command prints.
-`docs/promises.md` now says that a command keeps an id from other accounts only through its journal.
+`docs/concepts/promises.md` now says that a command keeps an id from other accounts only through its journal.

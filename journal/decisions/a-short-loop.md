@@ -34,7 +34,7 @@ The first was built from 0.9.0, and the others from a commit soon after it with 
 
 - **Line tables were four fifths of the size, and little of the time.** Dropping them was expected to save minutes. A panic still names its file and line, and a backtrace its functions.
 - **Thin with one unit was expected to meet the goal, and did not.** It still has a few huge units, each on one core.
-- **In one process, thin costs more than it does at the peak.** Over six runs the step's median was 40.1 µs a transfer when fat, 44.2 with either thin profile, and 44.9 with `quick`. The engine's was 6.3, 5.8, 6.5 and 6.9 µs an order. The step's gap is not explained, and is worth a look by whoever tunes it.
+- **In one process, thin costs more than it does at the peak.** Over six runs the step's median was 40.1 µs a transfer when fat, 44.2 with either thin profile, and 44.9 with `quick`. The engine's was 6.3, 5.8, 6.5 and 6.9 µs an order. The step's gap [comes from one function of Dalek's](a-cheaper-step.md#why-thin-link-time-optimisation-was-slower).
 
 The choice is between the two thin rows: one unit for libraries and for the six hot crates, and 16 for the shells.
 

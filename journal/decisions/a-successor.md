@@ -1,5 +1,7 @@
 # A successor: one command that moves a firm
 
+Release 0.10.0 has [deleted the move](deleting-the-move.md). Its code and tests are in `5eaf2407`.
+
 ## The problem
 
 A member that is gone for good ends the head. Each other firm was then left with one payout on the main ledger. It had to split that by customer from a CSV file,

@@ -3,7 +3,7 @@
 ## The problem
 
 A new firm, a departure, a stolen head key or one more asset meant closing the head. That is a window with no money, and a new address for every customer.
-`docs/protocol.md` has the steps. This file has what was chosen in building them. Each alternative below was rejected by reading the code, and none was built.
+`docs/internals/protocol.md` has the steps. This file has what was chosen in building them. Each alternative below was rejected by reading the code, and none was built.
 
 ## How history is checked after an amendment
 
@@ -100,10 +100,27 @@ The announcement came only about 1.2 s later than without a joiner. So on that m
 
 A new head key waited 108 ms and a new asset 24, in one run each. The one departure was done in 12 s, but the run was cut off at 50 s with no report. At 500 transfers a second, one waited 26 ms and passed the audit.
 
+## On the clearing day
+
+With 0.9.0, orders waited up to 3.5 s at an amendment. The aim is 1 s. We guessed at a wait for the ledger's next block, as those are 3 s apart, and at dials that cross. Both guesses were wrong.
+
+A small day had 6 members, one of them a group, 2 wallets and 300 orders a second, on three cores of a busy Zen 5. At its three turns, a member had new links and was voting again after 31, 35 and 48 ms, crossed dials included.
+No order of those seconds waited over 0.3 s. On the full day, on a quiet Zen 3, the links were back after 0.1 to 0.2 s. Its long waits came in spells of the one disk that 24 nodes share, with or without an amendment. With the changes below, its members voted again 0.05 s after each turn. So two things were left:
+
+- **A departure grew with the state.** It rewrote each entry's lane, and first listed any pending checkpoint into memory. With 4 million entries, on a core for each member, one waited 425 ms where the other seconds had under 50.
+  An entry now keeps its lane as of the *seating* in which it was stored, and a small table gives the present one. A frozen book copies that table, and notes the leaves that move. So nothing is rewritten, and the special case for checkpoints is gone, also from a stay.
+  Four such runs then waited 91, 107, 112 and **4,829** ms. That last one stood for 4.5 s about when its turn was due, just as other work took the machine's load from under 100 to 500. Its logs were not kept, so a stall at the turn is not ruled out. Nine small runs under that load waited 134 to 168 ms.
+- **Wallets [dropped their member](../bugs/held-by-the-next-members.md)** at most turns.
+
+One starved run of the day had never finished its join, its changes of key or its upgrade. To see whether a bug hid there, we gave the small day 6,000 orders a second on two cores, so that orders waited 67 s at the median.
+The departure took 42 s, the join 69, the new head key 46 and the upgrade 36, of which 23 were the staging commands. All ended, with no violation.
+The driver makes one change at a time, and that run's departure ended at 161 s. A join may then wait 45 blocks for its joiner, and takes 23 more, which is past that run's close. The others never began.
+
 ## What is left
 
 1. A member that leaves still answers reads, and any member still streams certificates. During an amendment those are only as good as a member that stays.
 2. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
 3. A joiner that replaces an account's key after the last approval stalls the head at the turn, and it must then close.
 4. If a head settles on the old manifest's last header, a node that had run the next round pays pages only once the settlement is final.
-5. A departure has not been timed at 20,000 transfers a second.
+5. A departure still rewrites every open offer.
+6. A joiner once logged that it could not keep a copy of rounds ("failed to fill whole buffer"), and went on. By reading, its search for sound rounds met a segment that was being shrunk.

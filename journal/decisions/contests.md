@@ -12,7 +12,7 @@ A model of those rules, searched against a cheat, found the losses and two cause
 
 **The ledger** puts the run before the last 13 blocks. A block that does not count sets the window back to 26 if it has 14 to 25 left, and otherwise leaves it.
 
-**A guard** has four stages, which begin at the close and with 26, 13 and 3 blocks left. In each it picks its highest certificate once, and then offers exactly that until the ledger has it. This is `decide` in `crates/guard/src/contest.rs`.
+**A guard** has four stages, which begin at the close and with 26, 13 and 3 blocks left. In each it picks once, and then offers the highest of its pick that the ledger accepts. This is `decide` in `crates/guard/src/contest.rs`.
 It replaces `exit`'s turns for each source, the four kinds of gain, four kinds of memory in the guard, and the watchtower's own rule.
 
 No design with finite fees can promise as much at 13 or 3 as at 26. To outlast floods with rollbacks takes a run, a cheat can begin any run again, and each new beginning would cost a fee.
@@ -39,11 +39,11 @@ Two guesses were wrong.
 - The first version had a guard with no fee left offer nothing, and so found a loss with three fees. But a fee is only gone if its contest has landed, and that contest is then high enough.
 - A restart was thought to cost one fee. After a fork that is shorter than what it erased, it cost two, because the window was back in a stage that the guard had forgotten. It is one with other forks, and never more than four.
 
-The search has one guard, and no rival chains, amendments, leases, erased closes or queue. `crates/guard/tests/guard/contests.rs` and the simulator run whole guards on the whole ledger.
+The search has one guard, and no amendments, leases, erased closes or queue. `crates/guard/tests/guard/contests.rs` and the simulator run whole guards on the whole ledger.
 
 ## What it costs
 
-| 400 stale closes, in blocks past the window | 0.9.0, by the model | Now, by the model | Now, [measured](../../docs/mass-exit.md#sizing) |
+| 400 stale closes, in blocks past the window | 0.9.0, by the model | Now, by the model | Now, [measured](../../docs/operate/mass-exit.md#sizing) |
 |---|---|---|---|
 | At once | 4 | 4 | 4 |
 | At once, with liars | 9 | 7 | 7 |
@@ -92,7 +92,41 @@ One fee still pays for one contest. So a decoy at 26 can beat a certificate that
 It now keeps all that it has verified, and its fallback at each tip is the highest that the ledger accepts. A source adds at most one for each time that it is asked, and only what every member has signed.
 
 That alone would have opened a new loss. Once a rival had ruled the pick out, the guard offered its fallback whenever that rose, as it came from the owner's own disk. Fed by a liar, it paid for 42 contests in a window of 44.
-So a pick that is above the ledger's certificate and yet refused is now forgotten, and the guard picks anew by the usual rule. That makes 4 contests, and removes the fallback from `decide`. The search has no rival chains, so only tests and this argument cover it: such a pick is not on the chain, and so has cost no fee.
+So a pick that is above the ledger's certificate and yet refused is now forgotten, and the guard picks anew by the usual rule. That makes 4 contests, and removes the fallback from `decide`. The argument was that such a pick is not on the chain, and so has cost no fee.
+
+**That argument forgot rollbacks.** We then gave the search's cheat a second chain, and blocks in which its rival overtakes the guard's contest. It contests with a rival, rolls that back, and shows a new certificate. The guard has forgotten its pick, so it pays again, until all 12 fees of its reserve are gone.
+A pick that was ruled out was then kept, and only ignored while that lasted.
+
+## Two chains
+
+That rule still [lost under several rollbacks](../bugs/a-pick-of-one-chain-used-up-a-stage.md). A pick of the other chain that was *below* the ledger's certificate looked like one that had landed, and so used up its stage.
+
+| Option | Outcome |
+|---|---|
+| Also rule out a lower pick that the ledger's certificate does not follow from | Not built. The guard would need the ledger's balance and lists as they would have been after that pick. |
+| **A pick is all that the guard has** | Chosen. It needs no notion of chains, and holds for any number of them. |
+
+It costs no more fees. If the ledger accepts B after A, it would have accepted B in place of A. So once the highest of a pick has landed, nothing else of that pick can land on that fork.
+The price is that a certificate which comes after a pick waits for the next stage, even if a rival has ruled the pick's best out. No promise counted on more.
+
+| The guard is shown | Rollbacks | Result |
+|---|---|---|
+| Its own chain | Any | Each promise holds with the same 2, 3 and 4 fees as without rivals. |
+| Both chains | None | The same, for its best certificate of the chain that wins. |
+| Both | Any | The same again, in 22.8, 9.0 and 8.1 million positions, if a rival overtakes a contest only with a number as high, as in the ledger's queue. That takes five minutes, so `it_does_so_under_any_rollbacks` is not in the suite. |
+
+Two chains need the firm's own member to have signed twice, and its peers can then [take saved payments anyway](../../docs/operate/watchtower.md#without-a-watchtower).
+
+## On real processes, once more
+
+A later model tester let all other members cheat at random. They closed on old snapshots, contested, bought blocks, and rolled back every 13 blocks or more, with their own certificate in the fork.
+
+| Runs | The honest firm | Outcome |
+|---|---|---|
+| 53 | Was left alone at a random step of an amendment, which changed the window, the fee, a head key or the members. It guarded with its node, a backup, its watchtower, two nodes of a group, or `exit`. | It was paid all that was saved. |
+| 55 | Had signed two or three chains. `exit` had the best of each, and a node or a watchtower that of its own. | It was paid by its best of the chain that won, if it knew that chain. |
+
+Six of those runs had no forks. None hurried the ledger, or was short of fees.
 
 ## Leads
 

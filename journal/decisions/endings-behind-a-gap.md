@@ -1,6 +1,6 @@
 # What the wallets' simulator allows where a wallet cannot see
 
-The simulator knows each id's true first ending, and a wallet may not. It allows `stopped` in four cases. In each, two pasts show the wallet the same links and memos.
+The simulator knows each id's true first ending, and a wallet may not. It allowed `stopped` in four cases. In each, two pasts show the wallet the same links and memos. Where history has both endings, [the wallet now gives no status](two-endings-and-no-status.md).
 
 W2 promises that a final status is true and stays "in every wallet that has its history", and that `stopped` can change. `stopped` says only that the id is not paid from now on.
 
@@ -9,7 +9,7 @@ W2 promises that a final status is true and stays "in every wallet that has its 
 | A gap, and then a payment of the caller's very order | The firm paid late. | The id had ended in the gap, and a thief paid a copy. | `stopped`, or the 410 with no date | It is true in both, and `saved` contradicts what the caller was told in the second. |
 | Two memos for one id, one at a former address whose sweep is gone | The address was still in use. | A thief wrote it after the sweep. | `stopped` | It is true in both, and any other status is false in one. |
 | An unpaid ending in one book, whose adoptions are gone, and a later payment in another | Two wallets used the id, and were then joined. | One wallet changed its book, and a thief paid. | `stopped` | As for the two above. |
-| A payment at an account that it does not list, a later unpaid ending, and then that account's adoption | The account joined, and a thief wrote the ending. | The firm wrote the ending, and the account is a thief's. | `stopped` | [The same](../bugs/a-paid-id-reads-cancelled-after-a-join.md). |
+| An ending at an account that it does not list, a later one, and then that account's adoption | The account joined, and a thief wrote the later one. | The firm wrote that, and the account is a thief's. | `stopped` | [The same](../bugs/endings-that-a-wallet-could-have-written.md). |
 
 ## A thief's copy of the very order
 
@@ -36,7 +36,7 @@ A model tester then tried that cost on real processes, and found it larger:
 
 | Found | Outcome |
 |---|---|
-| At a member that is not `own`, a gap ends only at the first link that is shown, as earlier ones could be hidden. So that link's orders always read `stopped`, however long after the pruning they were made. A rerun of a file of payments on a new journal got that for every row. | Open, with `the_first_payment_after_a_gap_is_saved_at_any_member`. Reading every round up to that link would prove the true end, and needs paging. A fixed number of rounds would only move the edge. |
+| At a member that is not `own`, a gap ends only at the first link that is shown, as earlier ones could be hidden. So that link's orders always read `stopped`, however long after the pruning they were made. A rerun of a file of payments on a new journal got that for every row. | The wallet [reads the rounds before that link](#reading-back-from-the-first-link). |
 | A restored wallet of a pair said `stopped` for good, while its partner said `saved`. It asked the partner only about ids whose text it lacked, and the very order used to confirm the rest. | It now also asks about each `stopped` id. |
 | With that, the list still gave 7 and 8 paid ids as `stopped` in two runs under faults, in the moment before the partner answered. | The list waits for that answer. Ending the page early instead would have had two partners, and a statement, take each other for stuck. |
 | The commands never named the other payment, so only a service's caller could see that its payee had the money. | They do. |
@@ -50,6 +50,21 @@ Each excuse goes by what the simulator really denied that journal, and not by wh
 The second also needs one of the two memos to be a payment. The third needs the payment to be the later ending, in the same head, with an adoption before it denied, none shown that ties the two books, and a payer other than the old book's account.
 
 Another excuse, for a thief before a wallet's first start, applied in one seed of 1,000. It is [gone](../bugs/a-command-believed-a-book-that-it-did-not-list.md).
+
+## Reading back from the first link
+
+A link does not say when the one before it was saved, and no member can prove an old record. So only the rounds themselves show that a member has hidden nothing.
+
+| Which rounds | Verdict |
+|---|---|
+| All from the start of history, before the wallet starts | A firm that seldom pays would read days of the whole head's traffic at each new journal, and each command would too. |
+| A fixed number | It only moves the edge. |
+| Backwards from the first link, 64 at a time, until a header is older than the id in question | Kept, in `unread_rounds.rs`. The cost is the time that the order was open. An id that is older than all history costs nothing, and nor does a wallet that nobody asks. |
+
+Only that request waits, and other payments go on. Orders that were pending at the start do hold up the start, as they would otherwise be given up. The same reading lets a new order be paid that used to get the 410.
+If it finds a hidden link, the gap ends there. Nothing is stored but the gap's new time, since each start asks for its gaps again.
+
+The first version noted the unread rounds before it had forgotten a gap that had shrunk, and so said `stopped` after a liar's page. `a_link_that_a_member_has_hidden_after_a_gap_stays_in_that_gap` found that.
 
 ## Why there is no total order
 
@@ -73,7 +88,9 @@ In one the id is `cancelled`, and in the other it is `saved`. The links are the 
 
 With no such evidence the id reads `stopped`, the only status that is true in both. Disowning the thief's payment decides it for every request.
 
-### Why that `stopped` is a limit
+### Why no status is right there
+
+We first took this argument to make that `stopped` a limit of the promises. It shows only that the wallet cannot know.
 
 A thief with an account's key can run the wallet's own program. So take a wallet that cancels an id in A and one that pays it in B, and let either be the thief. The head then has the same bytes, and a new journal reads nothing else. It cannot say `cancelled` in one past and `saved` in the other, and either word is false in one.
 A model that had not written this argument tried to break it:

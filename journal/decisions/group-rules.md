@@ -89,7 +89,7 @@ Pieces are still checked against the digest, so damage does not spread.
 
 ## Rules that had no mutant
 
-We went through the rules in `docs/groups.md` and the library's departures, and found six without one.
+We went through the rules in `docs/operate/groups.md` and the library's departures, and found six without one.
 
 | Rule | Mutant | Without it |
 |---|---|---|

@@ -39,7 +39,7 @@ They have no filters, so a miss reads a page or two of every run. That keeps mem
 
 ## The store by itself, in release 0.5
 
-`cargo bench -p headwater-store --bench history` writes [history](../../docs/storage.md) with the main job's kind of traffic: 16 members, and
+`cargo bench -p headwater-store --bench history` writes [history](../../docs/internals/storage.md) with the main job's kind of traffic: 16 members, and
 50 transfers a round. A fresh process then asks each question 2,000 times, or 200 from a cold cache.
 It ran on virtual machines with 8 AMD EPYC cores, built without link-time optimisation. **The 100 million were in memory**, as no disk at hand was large enough.
 
@@ -53,3 +53,20 @@ It ran on virtual machines with 8 AMD EPYC cores, built without link-time optimi
 | The reader's peak memory, MiB | 35 | 35 | 35 | 35 | 64 more |
 
 The 100 million were logged at 500,000/s, and history was never more than 1.5 s behind. Real members wrote 228 bytes a transfer in a head of four.
+
+## Filters, in 0.10.0
+
+A miss decoded a whole leaf of every run, which was 86% of the look-ups that a starting node made. Each run now has a Bloom filter.
+
+| Option | Why, or why not |
+|---|---|
+| A filter in memory | It would grow by over 3 bytes for each transfer of history. |
+| A file of its own | One more sync and rename for each part. |
+| At the end of the run's file | A merge would have to hold all of it until then. |
+| Points to skip to in each leaf | A miss would still read two pages, and all leaves would have to stay in the system's cache. |
+| **Pages among the run's own, in sections of 256 KiB** | A miss reads one page. Memory has 20 bytes for each 260,000 keys. 0.9.0 passes over such pages, and its own runs get a filter when they are merged. |
+
+The bits are our own, and not those of the library that the log's filters use, because they are stored: a new version that hashed otherwise would make saved transfers unknown. Volumes in an object store have no filter.
+
+It adds a byte for each distinct key. A test finds that under one miss in 22 reads a leaf. On real processes with 1.1 million transfers, a look-up of an unknown id took 70 µs of its thread before, with two runs, and 41 after, with four.
+That is one run of each on a busy machine, and includes the search of the log. **The filter's own gain, and what it costs a merge, were not timed.**

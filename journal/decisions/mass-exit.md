@@ -4,7 +4,7 @@
 
 The guard and the ledger's core had passed the mass exit in one thread, with scripted heads. That shows the rules, but
 no sockets, scheduler or disk. So each case became a workload, in `workloads/mass-exit/`, and ran with 3,000 nodes and
-one ledger process on one 32-core machine that other builds and tests kept busy. `docs/mass-exit.md` has the results.
+one ledger process on one 32-core machine that other builds and tests kept busy. `docs/operate/mass-exit.md` has the results.
 
 One run broke audit rules, with too short a history. All else that failed was around the rules.
 

@@ -62,3 +62,76 @@ not lower it. What holds it was not traced. In a 2 s pause at 20,000/s, nothing 
 - **Advice inside the answer** would break every program that decodes frames. So it is a frame of its own, sent only to those who ask.
 - **Keeping the backlog in the server as bytes** would cost 0.5 KiB a transfer, where a member takes several. It would allow a longer backlog
   in the same memory, but those transfers would get no `pending` in a stall.
+
+## A limit that stays, in 0.10.0
+
+0.9.0 dropped its limit for 5 s whenever the rate fell to 70% of its best. A trace of each half second showed that this happened every 2 to 4 s: rounds end in bursts, so the best was too high, and any checkpoint is a dip.
+Each time the queue grew to 65,536, waits passed the clients' 1 s, and they resent. Rounds also grew so long that they passed for stalls, and their transfers were logged as `pending`. One lane's long queue then lowered the others' rates, which dropped their limits too.
+
+The limit could also be too short for good. It was 0.4 s of the best rate, so with a fixed wait of 0.4 to 0.57 s the rate could neither rise nor fall far enough to end it. A model's trial saved 28,000 of 50,000 a second that way.
+
+| Option | What came of it |
+|---|---|
+| A flat 1 s | It freed that trial, but moves the trap, and is as long as clients wait before they resend. |
+| A limit that follows the present rate | Only reasoned. The lane that aims for the longest wait then takes a share from the others in every period, until they have the least. |
+| Add the head's present wait | Only reasoned. In an overload that wait is the queue itself, so the limit grows without end. |
+| **Twice the shortest recent wait, from 0.4 s up to that wait and 0.4 s** | Kept. |
+| **After a lasting fall of the rate, cut the limit and see whether the wait follows** | Replaced by [the lift](#lifting-the-limit). If it does, the head can do less. If not, its fixed wait has grown, and the limit is lengthened. No figure that one member has tells the two apart without a trial. |
+| **A period with twice the load counts double** | Kept. Such an overload is refused after 1 s, before every lane has filled its memory. Not timed by itself. |
+
+Thousands saved in each second, with [the headway](a-slow-member.md) in the second row of each pair:
+
+| Machine and load | Build | Seconds | Most MiB |
+|---|---|---|---|
+| Three members, the slowest on one core of a busy Zen 5, offered 200,000 | Old rule, with the headway | 93 86 92 84 61 32 139 36 68 50 129 52: 78 in the mean | 430 |
+| | New rule | 76 118 108 105 112 88 99 102 114 106 122 115: 101 | 304 |
+| Eight members on a Zen 3, the slowest on one core, offered five times its 36,000, and the drain | 0.9.0's | 5 to 67 | 619 |
+| | New | 26 to 38 | 239 |
+
+The host withheld several cores in both runs of the last pair, and more in the first.
+The final build then ran on a Zen 3 whose host withheld nothing, with a peak of 42,900. Each load lasted 8 s, and ran once.
+
+| Offered | Thousands saved in each second, to the end of the drain | MiB, every other second |
+|---|---|---|
+| Twice the peak | 36 57 46 46 48 45 46 47 41 41 44 44 47 42 42 | 187 to 213 |
+| Five times | 31 28 62 50 48 43 44 43 39 42 49 46 47 42 38 43 44 48 46 42 41 52 48 40 47 39 48 47 45 | 201 to 260, as the entries grew |
+
+The first two seconds of the second row are a miss: the slow member then checks the burst that was admitted before the overload was judged, and saves it in the third. One later second is just under 90%.
+
+**The cost** was that a fixed wait which grew *during* an overload kept the head under its capacity for about 8 s, and refusals went on until it had caught up. [The lift](#lifting-the-limit) has since replaced that trial.
+
+**What failed.** The first build made that trial with the fixed wait worse: 14,000 a second for 6 s. It had judged an overload while a new token's credit was still growing, with a limit under the fixed wait.
+We blamed a bad transfer's quick answer for that, and now count the second shortest of eight waits. The trial stayed as it was. Two more changes then went in together: waits from before an idle spell are forgotten, and no overload begins until some transfer has waited 0.65 s longer than the shortest wait.
+With those it saved 50,200 of 50,000 a second, with a p99 of 831 ms, and no member judged an overload.
+
+## Lifting the limit
+
+0.9.0 had a test in which the head's own wait grows to 2 s during an overload, and nothing is refused once the overload has ended. The cut could not pass it, and it stayed as an expected failure.
+Only dropping the limit passes. So the question was when a member can drop it without the flapping that 0.9.0 had.
+
+| Option | What came of it |
+|---|---|
+| Drop it when snapshots come with none of this lane's transfers | Only reasoned. It would pass the test, but in a real head a longer wait makes fewer rounds, not empty ones. |
+| Drop it when this lane's rate falls very low | Only reasoned. When one lane begins to refuse, others fill the rounds, so each would set off the next. |
+| **Drop it when the whole head has fallen short of 70% of its best, by 1.1 periods' work in all** | Kept. A dip to half for 2.5 s stays under that. The node counts the transfers of all lanes for it. |
+
+One period with the long queue then tells the two causes apart. If the head's rate is back, its wait has grown, and the next limit allows for that. If not, the old limit returns at the new rate.
+This is what the tests' model loses when its wait jumps from 20 ms, in seconds of its work:
+
+| The new wait, s | 0.6 | 0.8 | 1 | 2 |
+|---|---|---|---|---|
+| The cut | 3.3 | 4.3 | 4.9 | 11.0 |
+| The lift | 2.7 | 1.6 | 1.7 | 5.1 |
+
+**The cost** falls on a head that really can do much less: its queue grows to the limit on memory once, for about 2 s. And a slow spell that ends during a lift passes for a longer wait. So a lengthened limit goes back after 30 s, which costs another lift if the wait is still long.
+
+**What failed.** A lift of fixed length left a slowed head with a full queue for too long. Judging by the first period after the limited transfers had ended was wrong too, as they end in a burst, and a gap follows.
+And a limit from the waits of the lift's start was too short while the wait was still growing.
+
+## Transfers that come while a node loads
+
+A starting node refused a transfer after 0.5 s, and first looked it up in history, as a copy might have been saved. Those look-ups took 1.5 to 1.8 cores in one load, which was more than the load did. Its clients then backed off for longer than the load had left.
+
+They now wait for as long as a job is reading the state, and for 30 s at most in case the disk hangs. The limit on memory still holds, and what it turns away is not looked up. A node that waits for a peer still refuses after 0.5 s, as that may never end. The price is that a client hears nothing during a load.
+
+Three members with 2 million entries carried 20,000 transfers a second, and one was killed. On a busy Zen 5, the build before refused 5,869 and had a longest wait of 5.0 s, and this one refused none and had 2.2 s, in one run each. On a quiet Zen 3 this one had 1.26 and 1.23 s, with none refused. What is left is the load itself.

@@ -44,7 +44,7 @@ disks, 4 lossy links, 3 SIGTERMs and 3 destroyed hosts. Then 13 hosts were destr
 731,174 saved transfers and every payout were right. The only transfers left unanswered were sent to those 13 hosts as or after they were destroyed.
 
 `workloads/random-faults.toml` puts 16 members through 54 faults that the driver makes, and ends in a lone exit. For
-real ones, keep only its `vanish` and `close`, run it [across machines](../../docs/bench.md#across-machines), and break the hosts
+real ones, keep only its `vanish` and `close`, run it [across machines](../../docs/internals/bench.md#across-machines), and break the hosts
 from outside. Such a run had 52: power losses that dropped unsynced writes, deleted data, partitions in one or both
 directions, pauses, lost and reordered packets, and slow disks. It saved every transfer at 2,000/s and broke no audit
 rule, and the last member was paid 2 blocks after the window. The file as it is gave the same on those machines.

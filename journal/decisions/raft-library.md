@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [group](../../docs/groups.md) needs terms, elections and commitment. The simulator must run the same code, on virtual time and
+A [group](../../docs/operate/groups.md) needs terms, elections and commitment. The simulator must run the same code, on virtual time and
 from one seed. The member's log already exists, and a second one would double every write and sync.
 
 ## Options

@@ -63,7 +63,6 @@ Staging all eight on one machine raised the p99 to about 100 ms for four seconds
 
 ## What is left
 
-- The stall is a restart, so it grows with the state. The new program could load the checkpoint while the old one still votes.
-- By reading, the longest waits come from refusals. A node that is loading refuses a transfer after 500 ms, and having measured no rate yet, soon tells clients to wait a whole second. `2c18c90b` has an untimed switch for each.
+- The stall was a restart. Nodes now [hand their state over](handing-over-the-state.md).
 - Wallet services are restarted by hand.
 - A node that has not staged the release does not show that others have.

@@ -1,7 +1,7 @@
 # The units under a real systemd
 
 The tests run the units' `ExecReload` lines in a shell, and play systemd's part on the notification socket. That says nothing of users, folders or the sandbox.
-So the three units were run once in a virtual machine (QEMU, Debian 12, systemd 252), on a head of two members made as `docs/join.md` says. No test repeats this.
+So the three units were run once in a virtual machine (QEMU, Debian 12, systemd 252), on a head of two members made as `docs/operate/join.md` says. No test repeats this.
 
 | Tried | Result |
 |---|---|

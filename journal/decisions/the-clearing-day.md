@@ -83,11 +83,56 @@ We made a small case of it: 4 members 40 ms apart, 3 wallets, the same orders at
 
 The first two builds ran in turn, and their first pair shared a saturated machine. The third ran afterwards. The second fault strikes only now and then, so three runs do not prove it gone. A test shows the rule.
 
+## The day with 0.10.0
+
+The limits are now a p99 of 200 ms and a p99.99 of 2 s. **Both are missed, mostly for the one disk that 24 nodes share.**
+
+### Method
+
+A run could take 15 minutes at most, so we shortened the gaps between the faults, and kept every rate. The machines had 32 virtual cores and one disk: a Zen 3 with no AVX-512, and a Zen 5 with it. The builds were `quick`, and each row is one run.
+The driver had the patch of `07d50889`, which writes when each leg of each order was due, sent and final. A script read the processes, threads and disk from `/proc` every second. 0.9.0 was not run.
+
+| Build | Machine | Data | Traffic | Seconds of the faults, in the file's order | Cores withheld | p50, ms | p99 | p99.99 |
+|---|---|---|---|---|---|---|---|---|
+| `7066a104` | Zen 3 | Disk, with `share_copies.py` | 420 s | 10, 115, 205, 220, 325, 360, 390, 430 | 0.2 | 359 | 10,119 | 17,283 |
+| **`755a6081`** | Zen 3 | Disk | 330 s | 10, 80, 145, 155, 225, 275, 300, 340 | 0.6 | 227 | 6,203 | 11,172 |
+| `6e2fb301` | Zen 3 | Memory | 275 s | 2, 70, 3, 140, 235, 40, 258, and no close | 0.5 | 66 | 408 | 2,143 |
+| `755a6081` | Zen 5 | Disk | 100 s | Account key 20, upgrade 35, kill 80 | 0.6 | 73 | 1,937 | 3,085 |
+| `755a6081` | Zen 5 | Memory | 60 s | None | 0.5 | 40 | 102 | 146 |
+
+Only the second was audited, and it was clean. The first ran out of time in its audit, and we ended the others with their traffic. The first two differ in length and in the script's reads, so they do not measure the work between them.
+
+### What each change gained
+
+These had no faults, and ran for 60 s in memory on the Zen 3. Each adds to the row before. [Their reasons](a-trades-steps.md) are elsewhere.
+
+| p50 / p99, ms | Cores withheld | A payment | A taker's feed | A swap | All orders |
+|---|---|---|---|---|---|
+| `7066a104` | 1.5 | 74 / 153 | 17 / 131 | 166 / 337 | 98 / 311 |
+| Listings and feeds with no barrier | 1.7 | 66 / 130 | 4 / 29 | 130 / 239 | 84 / 216 |
+| Two threads for a wallet's requests | 1.2 | 56 / 91 | 5 / 24 | 112 / 169 | 69 / 158 |
+
+### What stands in the way
+
+[The table of where the time goes](../where-the-time-goes.md#the-clearing-day-on-one-machine) has the audited run.
+
+- **The disk.** With the disk, 55% of the orders were over 200 ms, and in memory 4%. A member's new history is only 4.6 MB/s, yet the device wrote 21 for each node. Most of the rest is the log and its zeros, by subtraction. We did not count those by kind.
+- **A spell every 40 s.** In memory, six spells with waits of 0.6 to 0.7 s came 35 to 44 s apart, whatever the faults did. That is about the time between checkpoints, which fall due at all members in the same round. We did not record them there, so this is an inference. On the disk we had first blamed the host's write-back for the same rhythm.
+- **The upgrade.** In memory no order ended for 1.4 s, and the longest waited 2.3 s. It alone put 0.027% of the orders over 2 s. On the disk the head stood for up to 3.2 s, where the first run had 4.8.
+
+The other faults cost little. In memory, no amendment's turn, kill or rollback fell in a spell of waits over 400 ms. The groups had new leaders within 0.2 s of the kill.
+
+### Wrong guesses
+
+We had expected late takers, as in the older runs. But the feed was the longest leg in at most 1% of any spell's slow orders, and all ten wallets suffered alike. The driver was not the cause either: it used 0.8 cores, and sent 99% of its requests within 12 ms.
+
+After the departure, "cannot link to a peer" was logged for minutes. We took it for members calling the firm that had left, but in a small rerun all 96 lines were that firm's own, about groups' followers.
+A follower hangs up on callers, which ends in a reset or not by chance. Those were two wordings, and each change of wording was logged. They are now one, so each address is named once.
+
 ## What is left
 
-- **The limit of 5 s is missed.** Run the day on a quiet machine first, and record the waits by firm.
-- Charge readers their own CPU time, and see whether a feed then catches up.
-- The upgrade stopped the head for 9.7 and 12.2 s: about 1.5 s until the new program ran, and the rest until all had loaded their state. A [new program that loads while the old one votes](staged-upgrades.md#what-is-left) would remove most of it.
-- In the first run, two of the three changes of manifest came with waits of 5.7 and 7.0 s. So did the last ten seconds, with 6.3 s, perhaps because 24 nodes wrote a checkpoint to one disk.
+- [The bytes have since been counted, and cut by a third](packing-wallets-traffic.md). Both limits are still missed.
+- Give each node a disk, as real firms have. The driver cannot yet spread wallets over hosts.
+- Run the whole ten minutes three times, in turn with 0.9.0, and with AVX-512.
 - A wallet that has cause to doubt offers asks about each sub-account's in a request of its own. So after one trade whose offer was gone, its trades are limited to 32 sub-accounts a round for 10 s. That is by reading, as the day has no such trade.
 - We did not look for the highest rate that the machine carries.

@@ -16,7 +16,7 @@ No record has a lost or wrong `saved`, a double spend, a stale read or a wrong p
 | P5: one member exits in time | Endings came under load, most with a rollback, and several with a stale close. |
 | P6: a deposit ends once | Each was followed to its credit or its refund. |
 | W1 to W3: an id is paid once, and its ending is true | Orders were compared with the chain, while wallets were killed and their journals restored, damaged or deleted. |
-| [faults.md](../../docs/faults.md): the head goes on by itself | After each fault it must save again and fill in its history. Before the ending, no node was restarted to get over an I/O error. |
+| [faults.md](../../docs/concepts/faults.md): the head goes on by itself | After each fault it must save again and fill in its history. Before the ending, no node was restarted to get over an I/O error. |
 
 ## The runs
 
@@ -35,7 +35,7 @@ The first set ran on `8df48ff7`, after the last change to the protocol. Both set
 | The project's checker: 2 groups, partner wallets | Two nodes are left | 18 | 18,359 | 0 |
 
 On that build, 49,554 transfers were also sent once each to a failing group, and none that was `refused` was saved. Three whole lives of a head, with floods and rollbacks, paid out exactly.
-A pair of wallets took 7,828 ids under 22 faults, and paid none twice. Thirty of those got no final answer. A repeat left 71, all dated after the order to end, and all told to go to [the next head](../../docs/wallet-operations.md#the-next-head), as documented.
+A pair of wallets took 7,828 ids under 22 faults, and paid none twice. Thirty of those got no final answer. A repeat left 71, all dated after the order to end, and all told to go to [the next head](../../docs/operate/new-head.md#every-order-needs-a-date), as documented.
 
 **The final record** ran on `a76a10ac`, which has the fix.
 
@@ -53,7 +53,7 @@ Earlier builds with beats had ten more records, with 176 faults and 2,250,100 sa
 Of the reproductions of earlier bugs, 125 were tried on `a76a10ac`, and 115 passed. Seven need builds that were not at hand. Two set up a refusal after `pending` or during a catch-up, and one a close
 by restarted nodes, which this release has changed on purpose. Those that use `sweep` were left out.
 
-The outside checker was loosened in one place. It called it forgetting when a group's node said `unknown` to a resend of a saved transfer. That is now allowed after 2.5 s, as [groups.md](../../docs/groups.md#deadlines) says, and happened 2,263 times in the two tables.
+The outside checker was loosened in one place. It called it forgetting when a group's node said `unknown` to a resend of a saved transfer. That is now allowed after 2.5 s, as [groups.md](../../docs/operate/groups.md#deadlines) says, and happened 2,263 times in the two tables.
 
 **Not tried:** lying peers, 16 members, assets and swaps, and amendments that change members or keys. A power cut here is a kill that drops what was not synced, so it cannot show that the kernel keeps a synchronous direct write.
 Write errors reached every append only at the nodes whose io_uring was made to fail.
@@ -63,7 +63,7 @@ Write errors reached every append only at the nodes whose io_uring was made to f
 **How it showed.** A member's disk was full during a close, and the two others lost their data. All were paid. But the first member showed one missing snapshot, the last, and the others stayed `closing` until it had room and was restarted.
 It had signed that snapshot on its inputs alone, and could not write the round.
 
-**The cause.** A signature used to mean that the round was in the log, and [exit.md](../../docs/exit.md#outside-owners) rests on that: every member that signed the final snapshot has it. It now means only that the round's inputs are there.
+**The cause.** A signature used to mean that the round was in the log, and [exit.md](../../docs/operate/claims.md#outside-owners) rests on that: every member that signed the final snapshot has it. It now means only that the round's inputs are there.
 A start and a new leader run those inputs. `claim --data` did not, and nor did a load that began once the settlement was known.
 
 **The reproduction.** Kill a member just after it signs. Its peer exits on that snapshot and hands out no data. `claim` with the first member's folder then fails with "this data gets only as far as 5", where 6 is needed.
@@ -87,7 +87,7 @@ taken a load for each segment. `a_stretch_of_damaged_rounds_is_fetched_at_once` 
 [An earlier trial](a-leaner-executor.md) left some unsaved, and the benchmark's own clients were the cause. In a repeat, 210 were left. All were chained, and the last answer of each was `refused`.
 Each transfer backed off by itself, so one child was resent at 45.806 s, just before its parent, and its next try fell after the end of the run. The driver has been changed since, and that was not tried here. None was `pending`, so this is not [the orphaned child](../bugs/watching-makers.md).
 
-Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That could as well be a missed limit, but it is what [rule 4](../../docs/bench.md#the-audit) says, so the audit was left as strict as it is.
+Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That could as well be a missed limit, but it is what [rule 4](../../docs/internals/bench.md#the-audit) says, so the audit was left as strict as it is.
 
 ## Reading
 

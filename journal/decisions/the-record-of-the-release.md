@@ -111,7 +111,7 @@ Nine cannot pass. Three set up what this release has changed on purpose, and six
 | `ignored_messages_take_a_gigabyte` | The lying peer | `what_no_honest_member_could_send_is_not_decoded` | It bounds the cause, and not the memory. |
 | `stall_names_nobody` | The lying peer | `a_hold_below_every_certificate_that_was_shown_is_still_owed` | Yes, step for step. |
 
-The outside checker allows two answers that it did not know, both as documented: a group's `unknown` [after 2.5 s](../../docs/groups.md#deadlines), and a wallet's `not_ready` for an order that is dated after the head's end.
+The outside checker allows two answers that it did not know, both as documented: a group's `unknown` [after 2.5 s](../../docs/operate/groups.md#deadlines), and a wallet's `not_ready` for an order that is dated after the head's end.
 
 ## Changed tests
 

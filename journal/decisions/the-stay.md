@@ -8,7 +8,7 @@ Every waiting order failed, customers' tokens and cursors died, and 1,000 card h
 So a head closes and is contested as before, but its settlement can be a *stay*, signed by a majority, the *stayers*. It pays everyone else, and the head goes on under the same id.
 Each stretch between settlements is a *life*. H is the header that wins the contest, M the new life's manifest, and G its first signed header. A stay that fails is a plain settlement.
 
-**No operator can order a stay yet.** [What is built](#what-is-built) is at the end. Every commit of it has a subject that begins with `Stay:`.
+[The manual](../../docs/operate/stay.md) has the operator's steps. Every commit of it has a subject that begins with `Stay:`.
 
 ## The rules
 
@@ -35,14 +35,14 @@ Rounds:
 
 A member:
 
-16. It signs G only once the close is final.
+16. It signs G only in the window's last 26 blocks, when the close is final.
 17. It has heard its watchtower and every stayer, has H's state, and H is no lower than its own certificate.
 18. The order needs fuel for this exit, all pages and a whole reserve.
 19. It signs again whenever H changes, and sends that to the stayers. Every stayer's guard offers the stay, and contests as usual meanwhile.
-20. Closes, alarms, stall counts, approvals and a guard's memory of its contests belong to one life. Only an operator's `close` after the signature carries over.
+20. Closes, alarms, stall counts, approvals and a guard's memory of its contests belong to one life. Only an operator's `close` carries over, if the node may have signed, and unless the member has since gone on.
 21. Before it shows anything above H, it durably sets aside all that came of undone rounds.
 22. It keeps a checkpoint of H, also in its object store, until all pages are final.
-23. A group's leader signs once the order and the close are committed, and begins the life through the group's log.
+23. A group's leader signs once the order is committed, and derives the rounds. Each node takes the new life from the ledger.
 
 Readers:
 
@@ -59,7 +59,7 @@ Readers:
 | **A record for each life, under the hash of its first manifest** | A later life's id stands in fields that are called `head`. |
 
 The first life's id is the head's. So no first-life encoding changed, the ledger's cache keeps its layout, and no new `Rules` was needed, as no old journal has a stay.
-Whatever asks for the head's id gets the first life, closed for ever. That is 0.9.0, and also every part of this release that has not been taught about stays. They can so be taught one at a time.
+Whatever asks for the head's id gets the first life, closed for ever. That is 0.9.0, and it let the parts of this release be taught about stays one at a time.
 
 Three rules then needed no code of their own. The old life's balance is the sum that is set aside for its pages. Its deposits are for a head that has closed. And its events are not the new life's.
 
@@ -102,71 +102,124 @@ The index's files are cut by copying, as nothing could make their kept balances 
 - **G is saved by holds, like any snapshot.** A rule of its own would have saved one exchange of messages, in a head that needs all stayers anyway.
 - **A stay is a new seating, even if all stay.** So no link joins two lives, and no message of the old life reaches the new.
 - **A member that has lost data still owes the ledger a header.** Rule 20 would have ended that, but a backup from the old life may have been put back after it had signed in the new.
-- **A guard offers a plain `Settle` in every fourth block.** A ledger that refuses stays would otherwise keep its money for ever. That `Settle` displaces no stay.
+- **A guard offers a plain `Settle` at every fourth try.** A ledger that refuses stays would otherwise keep its money for ever. That `Settle` displaces no stay.
 - **An operator's `close` takes back the order,** whether or not the signature is out. If the stay lands all the same, the member closes the new life.
 - **Pending transfers' dropped inputs are logged ahead of round H + 1.** Afterwards nothing could tell them from entries that are yet to be made. Those transfers are rejected with `owner_left`.
 - **No checkpoint of H is written** (rule 22). The store already keeps all that leads to the ledger's header, so that header is taken to be H until its pages are final. A job rebuilds them, which is seldom needed: most are paid before the stay is final.
 - **A watchtower follows every final stay.** It does not know whose it is, and it credits nobody. Its member signs nothing in the new life until it has followed.
 
+### Groups
+
+| Option | Cost |
+|---|---|
+| The leader begins the life through the group's log, as first designed | Each follower must start again in the middle of that log, and a node that was away needs an image that spans the cut. A group with no leader could not follow at all. |
+| **Each node takes the life from the ledger, and mates link only within one life** | The group has no leader until two nodes have started again. It has stood still for a window anyway. |
+
+The design feared that nodes which go on alone would have differing logs. They differ only above H, and all cut that. Each keeps its place in the group's log, and the next leader's rounds follow from H and M.
+Four things that a group keeps needed a rule. A close that was only proposed must end. The cut must not pass for damage. An image must have the order. And a chosen round must survive, as it may be H.
+
+We guessed that a follower's plain `Settle` could take the fuel that its leader's stay needs, and had followers hold theirs back. The ledger's queue already lets a stay take those inputs. That rule is gone, and its story remains.
+
+### A member that is left out
+
+It settles on H, with the code of any settlement. Only its answers differ, since the head goes on. A transfer that it has not seen saved is `unknown`, and never `head_settled`, as a stayer may save it.
+It reads no balance but its own. Its condition is `paid_out`, so that no client takes the whole head for settled.
+
+### What a second model tester changed
+
+It had written none of the stay. Each change has a story and a mutant in `crates/sim/src/stays/tests/`.
+
+**An exit took two windows.** The design let a signature go out once the close was final, and an operator's `close` after that had to wait for the new life's window too. P5 allows one window and a bounded delay.
+
+| Option | Cost |
+|---|---|
+| An operation that takes a signature back | A new rule and queue place on the ledger, hidden from 0.9.0. A close on a new disk would rule out any later stay. |
+| A short window for a life that closes on its first header | The ledger cannot know that nothing later was signed. |
+| **Sign only in the last 26 blocks** | Every stayer must run in those, which is when a guard must be present anyway. |
+
+The worst case is now the window and 39 blocks, which is 219 by default and was about 360. The last 13 would save 13 more, but a restart within them would end the head. The rule also makes the one about a final close needless.
+
+**No stall closed the new life** if a stayer vanished after signing, as the restart forgot whom the node had heard. No file may say that, since a backup would have it too. So the process leaves it to its next program in the environment, as a group's node does with its place in the log.
+We first handed it to the member before that had taken its new seat, which forgets it again.
+
+**A backup from between `close` and `stay` closed the new life.** A member that carries a close signs nothing in the new life, so any certificate above G shows that the order was replaced.
+Waiting for every peer would hold back an order, so the node waits 13 s at most. An order that no view has shown to be older than the new life holds in any case: it may have been given to a restored node, after the member had gone on.
+
+**A firm that was left out with no disk never got its last state.**
+
+| Option | Cost |
+|---|---|
+| Stayers keep a link to it, as to a joiner | It needs no code at that firm. But their pongs could confirm its barrier reads, and with none the link would drop every few seconds for good. |
+| **It calls them as a guest, as a member calls a firm that has left** | A stayer answers under the old manifest, so one that has since replaced its head key cannot. |
+
+**A restored node's `pending` transfer waited for ever** if the node never had H's state, or if only a watched maker spent what was paid out. It now notes the inputs whose owners a later stay paid out, in whatever old state it has.
+One of those that is missing later is rejected, if whole history shows no spender. Marking the transfer as skipped would have been shorter, and wrong: that rejects it even where history has a hole.
+
+**A node that could not write guarded only the ended life,** and so obeyed no `close`. It now asks for the new life's view as soon as it knows of it. So does a process that another has replaced. That one used to start again, and could then pass for the later of the two.
+
+**A rollback of the stay ended the head one time in four.** [Guards counted blocks](../bugs/an-erased-stay-gave-way-to-a-settlement.md), and not tries.
+
+**The refusal for fuel named too little.** A guard pays a fee to split what it is given, so the order was refused again for one coin. It now names a dispute fee more.
+
+### The command
+
+- **Numbers change in a stay,** so `stay --without 2`, run twice, would name two firms. The command therefore refuses unless the head waits for those members, or is closing.
+- **An order that cannot lead to a stay closes nothing.** It is refused while an amendment is announced, or without the fuel. Otherwise it would end the head that its operator meant to keep.
+- **Members tell each other their operators' lists,** unsigned. That serves only the status and the alerts, and no node acts on it.
+- **A node with a new disk cannot know whether it has signed.** So its operator's `close` carries over, unless a fresh view shows the head open.
+
 ### How it is tested
 
-`sweep 0 --count 1000 --stays` runs real lone members, stores, watchtowers' memories and guards against the real ledger, in heads of 2 to 5 firms, for up to three stays.
-Firms vanish, hide a certificate, close with a stale one, contest in the last block, or never sign. Stayers crash, also within a start, and get empty disks or backups of earlier lives. The ledger rolls back.
-Amendments change the terms, replace a head key or bring a firm in: before a stay, after one, or cut short by one at any step.
+`sweep 0 --count 10000 --stays` runs real members, groups, stores, watchtowers' memories and guards against the real ledger, in heads of 2 to 5 firms, for up to three stays.
+Firms vanish, hide a certificate, close with a stale one, contest in the last block, or never sign. Stayers crash, also within a start, and get empty disks or backups of earlier lives. The ledger rolls back, and is flooded.
+Amendments change the terms, replace a head key, bring a firm in or let one go: before a stay, after one, or cut short by one at any step. Heads have two assets, offers, lists of withdrawals, and two pages of outside owners.
 At the end each answer, each snapshot that was shown, and each owner's money must fit the one chain of rounds that leads to the settlement. `crates/sim/src/stays/tests.rs` has a story and a mutant for each rule.
 
-Of 880 seeds, one failed: a node with an old disk and the new manifest blamed a left-out firm for an undone certificate. That is mended.
-It has one asset, one page, no lists, offers, links, floods or leavers, and no history limit but in one story.
+| Sweep | Found |
+|---|---|
+| 880 seeds, with lone members and one asset | A node with an old disk and the new manifest blamed a left-out firm for an undone certificate. |
+| Seed 9416 of the same kind | [The judge was wrong](../bugs/a-judge-wanted-an-erased-deposit-refunded.md). |
+| 1,300 seeds, with all of the above | In 8, a group's node with a new disk blamed a mate for rounds under a manifest that it had yet to learn. In 3, the story itself was impossible: an idle head was to close by a stall, or a firm that had left was to close it. |
+| 3,250 more | In 3, [an undone round came back](../bugs/an-undone-round-was-salvaged.md). In 1, the head was idle again. |
+| 750 from 40000, after those fixes | Nothing. |
+| 2,500 from 50000 | In 42, the story took a leaving group's second node for another firm, and stopped there. |
+| 900 from 61000 and 62000, and 3,600 from 70000, after [a second tester's changes](#what-a-second-model-tester-changed) | In 7, a firm that was left out kept calling another lost firm for its history, and waited a minute each time. It now calls only stayers, and those seeds pass. In seed 72495, [an undone header named a checkpoint](../bugs/an-undone-header-named-a-checkpoint.md). |
+| 5,000 from 76000, after that fix | Seed 80450 failed as 72495 did. |
+| 800 from 200000, after the fix of those two. Also 400 from 300000, with logs limited to 24 or 48 KiB and frequent checkpoints | Nothing. |
 
-`tests/processes/stays.rs` takes real nodes and watchtowers through a stay that the test signs, then through a lost disk, and then has the watchtowers alone contest.
+The simulator has no object store. `tests/processes/history/stays.rs` restores several lives from one, also by a volume, and lets an earlier life expire.
+`tests/processes/stays/` takes real nodes, groups and watchtowers through the command, a lost disk, a second stay after an amendment, and the lost firm's return.
 Tried by hand there: a node and `exit` of 0.9.0 show the head closed, with 0 blocks left, while the stayers save.
+A script of the second tester's ran three trading wallets in three assets through a hidden certificate, the least fuel, two stays and a close. The lost firm came back with its disk, with none, or with 0.9.0. It held every owner's money on the ledger against the wallets' reports, balances and statements, and against `claim`.
+It found the two bugs of the rollback and the fuel, and then passed three runs.
+Also by hand, 0.9.0 opened and closed a head, and the stayers upgraded within the window and went on.
 
-## What is built
+## Readers
 
-| Rules | Where | State |
-|---|---|---|
-| 1 to 10 | `format`: `stay.rs`, `life.rs`. `ledger`: `lives.rs`, `contract.rs`, `queue.rs`. `ledger-net`: `routes.rs`, `block_page.rs` | Built |
-| 11, 13, 15 | `format`: `Header::end_derived`, `Manifest::takes`. `state`: `stay.rs`, `book/members.rs`, `pages.rs`. `head`: `member/lives.rs`, `intake/logged/orphans.rs` | Built, but for `crates/model` |
-| 12 | `format`: `Manifest::has_undone` | The check of certificates and receipts. No reader drops its cached rounds |
-| 16 to 19 | `head`: `member/lives.rs`, `staying.rs`, `staying/votes.rs`. `guard`: `staying.rs` | Built for a lone node, behind `Request::Stay`, which no route sends |
-| 20, 21 | `store`: `next_life.rs`, `history/undone.rs`. `guard`: `Guard::follow`. `node`: `Driver::must_start_again`. `tower`: `Views::following_stays` | Built for a lone node, its early guard and its watchtower |
-| 22 | `head`: `staying/pages.rs`, `jobs/earlier_pages.rs`. `guard`: `fanout.rs` | Built from the data folder. Untried with an object store |
-| 24, 25 | `format`: `KnownManifest::prove` and `enter` | The rule. Members and guards call `enter`, and no reader does |
-| 14, 23 | | Not built |
+### How far a reader goes
 
-## What is left
+One function, `Manifest::stop_for`, says at which stay a reader stops. Commands, statements, archives and wallets all use it.
+It passes every stay up to the last life in which its owner had a seat, and any other that its operator's file has. No file takes a member past the stay that left it out.
 
-Whatever is not named above still asks the ledger for the head's id, and so sees it closed for ever. The pieces below share few files. Only the last needs the others.
+- **`exit` follows only the lives that have its key.** So the lost firm sees its payout however many stays follow, and cannot end a head that it is no longer in.
+- **A receipt may lead through H.** A stayer proves an old transfer by a certificate of the new life, which the lost firm must not believe. The receipt's hashes pass the header that the ledger has, and that is proof enough.
+- **An owner that was paid out gets a statement for each life.** With the payout as a line in one statement, a closing balance would no longer be the opening one plus the head's own movements, which the check of a statement and camt.053 rest on.
 
-| Piece | Rules | Where | What to know |
-|---|---|---|---|
-| Groups | 23 | `group`: `content.rs`, `bounds.rs`, `replica/`, `handshake.rs` in `node`. `head`: `is_lone` in `member/lives.rs` | A group refuses the order and never follows. Its images leave out `life` and `staying`, and its followers take none of the three new records. So a lone node that has stayed cannot become a group. |
-| A member that is left out | | `head`: `member/events.rs`, `recovery.rs`, `ledger/view.rs`. `node`: `payout.rs`. `api`: status | It stays `closing` for ever, and refuses transfers. It needs `paid_out`, its payout's file, its archive's end and `unknown` for open transfers. Its guard pays pages, but never from the reserve. |
-| The rest of the node | 20 to 22 | `node`: `waiting_member.rs`, `amending.rs`, `key_reuse.rs`, `upgrading.rs`, `saved_note.rs`, `stages.rs`, `history/joining.rs`, `history/offsite/`. `store`: `history/aside.rs`. `server`: `routes/funding.rs`, `routes/balances.rs` | Each asks for the first life, or is untried. Object stores and volumes are untried: the cut assumes that no undone round was uploaded. `fill_from_aside` and the bucket start with the settings' manifest, under which an undone round still verifies: give them the log's life first. |
-| Exits and money | 9, 24 | `tower`: `exit.rs`. `claim`. `src/commands/`: `deposit`, `withdraw`, `claim`, `close`, `exit` | `exit` shows the first life's amount, and would wait for ever. It must follow only lives that have its key. `ledger-net`'s `settled_header` knows no lives. `ledger pay --old-fuel` (`ledger_payment/old_fuel.rs`) goes by the first life too. |
-| Wallets | 12, 14, 24, 25 | `wallet`: `verifier*`, `partner.rs`, `routes/statement.rs`. `book`: `engine/settlements.rs`, `tasks.rs`, `tokens.rs` | See below. `payee_left` must fail an order, with links signed ahead of it. |
-| Other readers | 12, 14, 24 | `reconcile`, `inquiry`, `bench`'s audit, `src/commands/`: `receipt`, `rekey` | Round H + 1 lists no debits, so statements need a line for the payout, and two payouts need two ids. |
-| Clients and checkers | 11 to 15 | `clients/`, `checker/`, `crates/model`, `docs/api.md`, `openapi.yaml` | They know neither manifests of version 3, nor rounds without parcels, nor the codes `payee_left` and `owner_left`. |
-| A new head | 26 to 28 | `book`, `wallet`, `src/commands/` | See below. It needs no stay. |
-| The command | 3, 18 | `server`, `src/commands/stay.rs`, status, the docs | `headwater stay --without 2` makes `Stayers::consent`, perhaps offline or ahead, and sends `Request::Stay`. Peers must be known to read `Message::Stay`. Then delete `wallet move`. |
+### Wallets
 
-Known gaps in what is built:
+A wallet goes by its book's owner, since all its links stand or fall with that key. [The manual](../../docs/operate/wallet-operations.md#a-stay) has the three cases.
 
-- A node that fetches round H + 1 from a peer, as after an old backup, does not learn which of its pending transfers were paid out. They wait for their inputs.
-- A node derives only its newest life's rounds. For earlier ones it needs a peer.
-- A node whose settings name a later life that the ledger never shows loads nothing, and does not say why.
-- A disk that cannot be written does not open while it has a life to begin. Its early guard still contests.
-- Nothing was measured: not the cut of a large index, the rebuilding of pages, or many heads that stay at once.
+| The design | What we found |
+|---|---|
+| Readers drop cached rounds above H. | That is not enough. A read that fetched an undone round just before the stay was final can get its proof of "saved" just after. So rounds are kept for one life, and a read fails if the life has changed under it. |
+| A wallet goes by its book's owner. | The journal's book can be out of date, and `head_settled` cannot be taken back. So a wallet first reads its accounts' records at H, and only then takes the head for settled. |
+| It proves the book's end by reading every round. | It reads from the newest record that it had proven, and each round once for all accounts. Records were not stored at first, so after a restart any limit on history's age left its orders pending. The journal now has them, and a task renews the oldest each minute, as nothing else asks for an idle account's. |
+| Waiting payments to the lost firm fail. | The engine decides that from the manifest, and not from a member's rejection, which could be a lie. The failure is a link like any other, with the new reason 7. |
+| Silent on a wallet with an account of the lost firm. | Binding that account, or a capture that costs it nothing, would be rejected for ever and hold up the whole book. Neither is tried. |
 
-### The plan for wallets
+A whole batch does not fail with a `payee_left` in it. It is whole as to money only, just as when one of its orders expires.
 
-A wallet goes by its book's owner.
-
-- **A stayer** sees a stall.
-- **For a paid-out member** the head has settled. It proves its book's end under H, since liars could forge a later record. Rule 15 keeps `failed` true if one stayer is honest.
-- **An outside owner** serves all up to H, and refuses new ids until its operator's file names M. Its ids cannot fail sooner, as another copy may go on and pay them.
-
-### The plan for a new head
+### A new head
 
 After a whole settlement, or to rejoin, a firm runs `wallet init --after-head ID`. The new book pays only orders that were created later. Older and undated ones get 410 `pruned`, and never `failed`.
 
@@ -174,4 +227,68 @@ After a whole settlement, or to rejoin, a firm runs `wallet init --after-head ID
 27. The date is in the book, and binds every account.
 28. Accounts must be fresh, as first keys work again in a new head.
 
-Balances come back by `payout --csv`, a deposit to the owner's carrier address, and `pay --csv` from there. What 0.9.0's moves wrote must stay readable.
+The date needed no new note. The book adopts one that nobody can read, and history that is gone already has just these rules.
+But an operator may disown such an adoption, as thieves make them too. One that comes before the book has begun now counts as listed, for every journal.
+
+Balances come back by `payout --csv`, a deposit to the owner's carrier address, and `pay --csv` from there. So no step has a journal of its own, and the two that move money are the commands that every firm already uses.
+A wallet cannot see that a key was replaced in the old head, so `payout --csv` refuses a new account that has a record there.
+
+### How the readers are tested
+
+`crates/sim/src/wallets/stays/tests.rs` runs the wallets' random stories through one or two stays, with the firm as a stayer, as the member that is left out, and as an outside owner. `STAY_SEEDS` sets how many. Seven mutants each break a promise there.
+The simulator's members answer at once and keep no rounds, so the rule for kept rounds has only a test on real processes, in `tests/processes/stay_readers/`. So have the commands.
+
+`tests/processes/wallet/new_heads.rs` kills each step ever later, until a run ends by itself, and then runs it again, also with a lost journal. The new feed must have exactly the old books, all as `sweep`.
+With 100,000 customers, on three cores of a busy Zen 5 with AVX-512 that also ran both heads, in a build with debug checks:
+
+| Step | Kills | Time, with all killed runs |
+|---|---|---|
+| `payout --csv` | 12 | 1.7 s |
+| `deposit` | 14 | 2.6 s |
+| `pay --csv`, 100,000 rows | 20 | 56 s |
+| `wallet init --after-head` | 12 | 1.3 s |
+
+A third model tester ran that test with a release build, on six cores of a crowded Emerald Rapids. It passed in 98 s, so its time-out had come from the build, and no step is too slow.
+Its own script had 103,334 rows in two assets and three files. It also killed members during `pay --csv`, lost the command's journal between kills, and then funded the carrier again and repeated every file. Each row was paid once, and the feed had exactly the books.
+With no kills, 100,000 rows took 8.6 s. A repeat with no journal took 17.5 s, as it reads the book first.
+
+## A third model tester
+
+It had written none of the stay, and used real processes with blocks of 0.2 to 0.4 s. Each run ended with a settlement, whose payouts had to equal the clients' books.
+
+| Runs | What they did | Found |
+|---|---|---|
+| 62, with 78 stays | Three or four firms, with groups, watchtowers and stores, each ran a wallet at its own node or at others'. The wallets passed exact amounts round, so a stale listing would have failed an order. Readers checked each `caught_up`. Nodes were killed, paused, wiped and restored, journals lost, and the ledger flooded and rolled back. Some heads were amended first. In 27 the members began with 0.9.0. | Nothing. In 7 the ledger was of 0.9.0 too, by the tester's mistake. The orders were taken, and the head settled. |
+| 40 | With transfers pending, a stayer closed or vanished at a random block near the window's end, or came back with a backup from before or within the window. | Nothing. |
+| 79 | Release 0.9.0 staged this one, and stayed installed at some of a firm's processes, which were present or away at the order. At the end each staged program was damaged, and a peer closed on an old snapshot. | Nothing. |
+| 22 | A stayer's disk filled near the window's end, and its operator closed. | [The close was not sent](../bugs/a-full-disk-hid-a-close-after-a-stay.md). |
+
+### The audit
+
+It had excused any rejection by a stay if the payment was due within 2 s of the loss, and none from before. So it passed a wrong code, and failed a right one in a head that was merely behind.
+Now `payee_left` needs a payee that was left out, and `owner_left` an input that the model had unspent at H and paid out. Neither may come before the orders. A payment that should have been saved by then misses a limit instead.
+
+### Why the backlog has a tail
+
+The main job's stay took W + 15 and W + 16 on a quiet Zen 3, and W + 17 before nodes loaded on several threads. An earlier run had 32 transfers unsaved 20 s later, and these had 363 and 436. Their histories show why.
+
+- The head saves 80,000 a second at first, and then about 45,000. It refuses up to five tries for each that it takes, and a refusal keeps no place in any queue. So of a million transfers, some are refused 16 times and more, with a second or so between tries.
+- A chained transfer lacks its input until its parent is taken, and the driver's pause for it grows to 5 s. Those were over half of the late ones.
+- The driver holds a payment until all that it spends is saved. Most of the other late ones waited so, in one case nine deep.
+- It sends nothing refused again once the run's time is over. That is why some were never saved.
+
+About 200 of the chained ones last heard `unknown`, seconds after their tries. By reading, that is a look-up in history that the overloaded member gave up. We did not confirm it.
+
+## What is left
+
+- A disk that fails after the new life is logged does not open until it can be written. Its early guard contests meanwhile, and it takes an order to close.
+- Nothing refuses an order while the ledger is still of 0.9.0, which takes no stay. The head then settles.
+- A close that only a group's cut-off node has taken during the window does not stop the other two from going on. [Its answer says so](../bugs/a-lone-close-promised-too-much.md).
+- [The main job's stay](../../docs/operate/stay.md#figures) missed its limit in one run of two. A start rebuilds the state from the disk. The state that an upgrade leaves in memory would serve instead, if the node first went back to H.
+  Its backlog misses too. Members would have to take the oldest transfers first, or clients send no faster than they are saved.
+- 400 heads have [stayed at once](../../docs/operate/stay.md#figures), but with a clean audit only as heads of three. On one machine, 3,000 nodes use up the local ports to the ledger, and the driver its open files.
+- A paid-out firm's wallet with no node of its own needs every round since the records in its journal. If it was away for longer than history is kept, or its journal is new, its orders stay pending.
+  Stayers could prove a record under H if they kept H's tree of accounts. A record of the new life will not do, as they could forge it.
+- Only that firm's own node gives its wallet's final balances and the last page of its statements.
+- `ledger pay --old-fuel` cannot tell a left-out firm's watchtower from a stayer's, and refuses both until the head settles.
+- The checker's random runs have no stay. One story has.

@@ -1,5 +1,7 @@
 # What a move may believe
 
+Release 0.10.0 has [deleted the move](deleting-the-move.md). Its code and tests are in `5eaf2407`.
+
 ## The problem
 
 Every tester of `wallet move` found new losses. Seven were open at once, and they had one shape: a journal lacked a fact, and that was taken to mean that there was none.

@@ -1,10 +1,32 @@
 # What is left
 
-[The stay](the-stay.md#what-is-left) is built for the ledger and lone nodes, and no operator can order one yet. No change for speed has been made since 0.9.0, but [the loop for timing one](a-short-loop.md) is ready.
+[The stay](the-stay.md#what-is-left) is built, and `wallet move` [is gone](deleting-the-move.md). [Speed](#speed) has gained most in the wallet, and most of its goals are still missed or not shown.
 
 ## Correctness first
 
 [The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix has found new bugs or another route, so expect more.
+
+**First comes the open wrong answer:** [an id that was called `stopped` can be paid](../bugs/a-stop-that-no-link-shows.md).
+
+| Simulator | New seeds | Aim | Failed |
+|---|---|---|---|
+| Wallets, on their last rules | 420,000 from 611000000 | 500,000 | 611101681 and 611401546, which are both known issues. The 330,000 before them found two wrong answers that are fixed. |
+| Heads | 27,200 with lone members from 910000, and 8,000 with groups from 1000910000 | 35,000 | None. Only the last 5,000 with groups had the last changes of speed. |
+| Stays, since the fix of their checkpoints | 3,000 from 90000, 4,000 from 100000, and 800 from 200000 | 10,000 | None. Only the 4,000 had the last code. `wallet move` was deleted before the stay had its count. |
+
+### The outside scripts of faults
+
+A release build of `3142bc25` behaved in 315 of the 320 that do not move a wallet. The 22 that do have ended with that command. In a run before, at a load of 250, a webhook's script could not set itself up, and another showed [a real delay of upgrades](handing-over-the-state.md#on-the-clearing-day). The other five pass as copies with these changes:
+
+| Script | Change | Why |
+|---|---|---|
+| `follow_stays_at_cut_off_node`, `python_cannot_verify_the_end_of_a_coin_offer` | The client is told that the member is its own. | The changelog's upgrade step |
+| `paid_order_of_removed_account_stops_start`, `damaged_cache_forgets_former_and_pays_twice` | The bit flips in the cache's largest file. | They name the old store's files. |
+| `passing_open_error_deletes_state` | Errors begin at each thread's first open, or its second. | `strace` counts by thread, and a load now has several. |
+
+The four outside scripts that load wallets under faults had 10 new seeds each, with a release build of `f69f0aa0`. `webhook_chaos` and `trading_wallets` passed all, `wallet_pair` 9 and `wallet_chaos` 5.
+The six that failed were all those whose head ended by agreement. They hold to 0.9.0's rule, that no order fails if it is dated after the settlement. [It now may](../../docs/operate/new-head.md#every-order-needs-a-date) until that is final, as no next head pays it.
+Those six seeds pass in copies that wait for the final block, and put the line there.
 
 ### Changes since 0.9.0 that need a tester
 
@@ -12,24 +34,48 @@ A model tester has tried each of the first fixes. Nobody has tried what those te
 
 | Part | Untried |
 |---|---|
-| Contests | Windows that wait at 27 blocks left and at their end; `exit`'s fall-backs and its last fees; any of it with an amendment. A pick that a rival chain rules out is made anew: the search has no rivals, so that rule has no mutant. Nothing tells a guard that its ledger is still of 0.9.0. |
-| The stay | All of it. Its simulator has no store, assets, lists, offers, floods or leavers, and has had under 900 seeds. |
+| Contests | [108 random runs](contests.md#on-real-processes-once-more) with amendments and several chains lost nothing. Still untried: windows that wait at 27 blocks left and at their end, and `exit`'s last fees. Nothing tells a guard that its ledger is still of 0.9.0. |
+| The stay | [A third tester](the-stay.md#a-third-model-tester) has tried what the second changed, but for the refusal for fuel. Nobody else has tried its fix for a full disk. 3,000 nodes have had no clean audit. Its sweeps are short of 10,000 seeds. |
+| The wallet | Lying members against its new proofs, on real processes. A store with over 330,000 ids under faults. No simulator has damage that is found while it runs. Lone orders that pass batches from an account that is short of money. One of 40 runs of a pair under faults left 282 orders not final after 90 s, at a load of 300. The three that were looked at ended later. |
+| Pacing and admission | The lift of the limit on real processes and at a follower; huge pages on a machine with fragmented memory; a disk that turns slow in an overload; an end or amendment while a member is behind; indexes that 0.9.0 wrote. |
+| A quick start | Damage and read errors in a log or checkpoint that is large enough for several threads, on real disks. A long replay of links and offers, or across an amendment. Strict overcommit, where a table that passes 131,072 records now reserves up to 0.8 GB. |
+| The voter that stays awake | Crowded cores, groups, wallets beside it, and that an idle head sleeps. |
 | Setting up | `configure` with an https ledger, and staging a watchtower that runs from a file. The systemd units still need edits. A group's set-up with an offline deposit takes 15 commands. |
 | `ledger pay` | Floods, a ledger of 0.9.0, and `--old-fuel` after an amendment or a rollback. Its rule has a mutant in the ledger's tests, and none in the simulator. Plain amounts can still empty a watchtower's key. |
 | Libraries | Proven feeds, and expiry in a busy head. Rust's WebSocket checks no heights. |
-| Wallets | `init --after` with no room for a record, or two owners who lack keys; a lasting pair of 0.9.0 and this release; lags across a take-over. |
+| Wallets | Ids with no status, at commands and pairs; a moved journal with an archive, a second owner or [a replaced key's spends](deleting-the-move.md#a-second-reader); the 410 for [an old order](../bugs/an-old-order-was-called-a-mistake.md), which only its finder has tried; `init --after-head` with no room for a record; a lasting pair of 0.9.0 and this release; lags across a take-over. |
 | Operators' orders | Slow disks, and `Headwater-Clock` behind a real balancer. |
 | The status | A leaving group, overload and limited tokens. In a slow head, `/readyz` now fails after 5 s of a stall, and not 1 s. A new leader shows "Saving" for 2 s there. |
-| The checker | It collapsed once more beside other tests, at a load of 160. Its own loop, which runs every proxy, recorded nothing for up to 4.7 s at a time, and all links and the ledger timed out together. |
+| The checker | It collapsed once more beside other tests, at a load of 160. Its own loop, which runs every proxy, recorded nothing for up to 4.7 s at a time, and all links and the ledger timed out together. So did a run of 12 members on 3 cores, at a load of 600, and its test in CI at 250. A run that is cut short like that can lack a deposit's number, and then reports false totals too. Two runs of [this release's record](the-record-of-0-10.md) collapsed too, and that entry lists what it did not check. Move the proxies out of its process. |
+| Packing | Damage and read errors in large packed rounds and in packed checkpoints, on real processes. |
+| The hand-over | A node that waits for its checkpoint, with a fault meanwhile. Packing under a memory limit, or during a take-back or a close. Watchtowers in a timed switch. Two departures with no restart between them. |
+| The last changes of speed | Packed rounds and checkpoints, segments with no zeros, and the wallet's queue had about 30 runs on the release build, with kills, pauses, power cuts on ext4, stays and a staged upgrade. Nothing was lost. None had over 7,000 transfers a second, so the rules for heavy rounds are untried under faults. One outside script counts two documented answers as faults: `head_settled` for an order from just after the settlement, and the rest of a whole batch that fails for another account's lack. |
 | Threads | Their cost to the main job, and the mass exit on real processes, which may now need 31,000 of 32,768 process ids. |
-| Checks that changed, with no second reader | The simulator lets a replacement with no seat refuse a close. `bench::small_copies` gives a late run more time. |
+| Checks that changed | A model that wrote none of them has read those below. It did not read the wallets' stories that expected `stopped`. |
+
+| Check that changed | The second reader's verdict |
+|---|---|
+| `all_that_a_checkpoint_frees…` | Was wrong. It took the log's first cut for its last, and the rule for bursts makes a second. A power cut must still keep all that the running log has, and all after the checkpoint. |
+| `an_index_that_never_reads_again…` | Stricter: it now shows that the bad file was read. |
+| `bulky_chains`, and `a_burst_takes_the_place…` | As strict. The bound is the same, the burst is larger, and the script must still catch its mutant. |
+| The simulator's refused close: holds from before the order, and a replacement with no seat | Both were wrong. The first now also excuses a hold that comes between the order and the refusal's poll, which is a little more than it needs. |
+| P5's grace after a stuck gateway | Was wrong. The protocol gives 13 s after any lapse, and the check allows it only after a jump of more than a lease. |
+| The stay's tests on real processes | They raced blocks of 200 ms, and now hold the blocks until all have signed. What they assert is the same. The driver's and the checker's stays still run against the clock. |
+| `next_heads.rs`: an order to an old address | Was wrong: with no date it must get 410. With a date it still expects 400. |
+| The store's `any_series` | Was wrong. It took an empty log for the state after a write that never began. The bounds on the best certificate are unchanged. |
+| The copies of `wallet_pair` and `wallet_chaos` | They follow the new rule for dates, and still refuse a failure that the next head would pay. |
+| The checker's rings of a bell | Was wrong. It takes only the exact id of the next ring, and doctored records show that. |
+| The wallets' excuses in `gaps.rs` and `refusals.rs` | Stricter on answers: they excused a `stopped` or a thief's copy, and now only an error. They cover more pasts, and the reader did not show that each is needed. |
+| The cache's tests, `flip_bit`, and `stops.rs` | As strict. Lost rows moved to the store's own tests, and damage must now be set aside with no failed start. |
+| The late feed | Was weaker, and has been restored. |
+| `bench::small_copies` | New, so no weaker. But it runs a late trial again, and so [asks too little](#checks-that-ask-too-little). |
 
 ### Fixes of 0.9.0 that no tester has tried
 
-The last changes to a move's adoption, to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
+The last changes to `rekey --book` with a limited token and to a webhook's batches. Their finders' scripts pass, but no new tester has read them. Likewise a group's second look-up and its timing of followers, and `claim` after a rollback. Thieves' endings were mostly only read.
 Full listeners, thin links, elections on slow disks, a mate's undecodable records, and tokens' turns at old look-ups. A file system that is really full, and power cuts. Peers' and mates' extreme numbers, on real processes.
 
-`wallet move` is the weakest part. Each of its testers has found new losses, and [its rules](what-a-move-may-believe.md) run in no simulator. Next come a thief's links, as rival endings have no total order.
+A thief's links are the weakest part, as rival endings have no total order.
 
 ### Checks that ask too little
 
@@ -37,8 +83,10 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Check | What it can hide |
 |---|---|
-| The wallets' simulator allows `stopped` at a wallet that lacks a sweep or an adoption, or holds an older payment of an account that it does not list. It runs no signatures, manifests or caches. | Wrong endings. |
+| The wallets' simulator allows no status at a wallet that lacks a sweep or an adoption, or holds an older ending of an account that it does not list. It runs no signatures, manifests or caches, and its random worlds never see a settlement before it is final. | Needless errors, and wrong endings. |
 | A million seeds of the wallets, on changing code, found a new kind of bug in about every 100,000. The other worlds have had 5,000 new seeds each, and 500 to 2,000 clean ones after the fixes that those led to. | More rare wrong answers. |
+| `bench::small_copies` gives a trial that has not finished two more tries, each with a clean audit. | A fault that only sometimes never ends. |
+| The checker allows a lone node no `unknown` after `pending`, though the API does for a resend that a later one replaces. | Nothing, but it buries the cause of a long stall under thousands of violations. |
 | The simulator changes no group's members. Two mutants are caught only by scripts. | Amendments with groups, and needless refusals. |
 | A successor of `formers.rs` is weaker: a thief's memo needs `--disowned`. | A stranger's memos ending ids. |
 | `stored_files.rs` has no volumes, groups or staged programs. | Errors that become defaults. |
@@ -51,8 +99,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 |---|---|
 | Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
 | Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
-| Moves | A head that `init --after` went into is noted only in the journals that it was given. A rerun that fails midway may leave a feed held. The `Rekey` that binds an account may void a spare change of key. |
-| Wallets | A `GET` with a wrongly old date may fix `head_settled` on a true payment. While its member refuses for an amendment, a wallet may serve a reader that no move hears of. No test orders two changes of a token that overlap. |
+| Wallets | At a wallet that 0.9.0 has moved, a `GET` with a falsely old date may fix `head_settled` on a true payment. No test orders two changes of a token that overlap. |
 | Groups | A restarted node knows of no peer's proposal until the next round. |
 | Disks and threads | Read errors leave a `lease.kept-N` file in each block. A group that drops `keep_days` once split its history between two folders of its store. A restored leaver fills nothing in. |
 | The ledger | A mass close of 100 heads went as in 0.8.0, but before probes were repeated. A view still reads all of a head's open deposits once a block. |
@@ -62,24 +109,28 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Weak place | Details |
 |---|---|
 | A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. | [a-slow-leader](a-slow-leader.md) |
-| Ledger snapshots, volume labels, wallets' tables, groups' trailers and S3 listings have no fuzz target. | [Testing](../../docs/testing.md) |
+| Ledger snapshots, volume labels, wallets' tables, groups' trailers and S3 listings have no fuzz target. | [Testing](../../docs/internals/testing.md) |
 | If 0.7.0 had already dropped a `pending` child's maker, the child waits until it expires. | [watching-makers](../bugs/watching-makers.md) |
 
 ## Speed
 
-None of this is done, because testers kept finding wrong answers, and those come first.
+[Where the time goes](../where-the-time-goes.md) has the main job's tables, and [the release's timings](timings-of-0-10.md) every run of the goals. No machine with AVX-512 was quiet.
 
-| Work | What is missing | Details |
-|---|---|---|
-| The main job's wait | Its p99 is about three times the prototype's. With history, checkpoints and indexes paused it was less than half as long, so those writes come first. | [what-a-step-waits-for](what-a-step-waits-for.md) |
-| The clearing day | Its waits miss by far, and it has not run on a quiet machine. | [the-clearing-day](the-clearing-day.md) |
-| Groups | Both their wait and their peak miss. On one machine they share a disk and cores, which hides what the design costs. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md) |
-| The peak | Rate, bytes, memory and the restart miss. No run was made on many machines. | [twice-the-peak](twice-the-peak.md) |
-| The wallet | Its wait, many sub-accounts at once, the rebuild, and a swap's wait. | [a-faster-wallet](a-faster-wallet.md) |
-| Age | Statements of quiet addresses, a wiped member on a thin link, and what readers cost the main job. | [statements](statements.md), [a-wiped-member-on-a-thin-link](a-wiped-member-on-a-thin-link.md) |
-| Changes | An upgrade's longest wait is just over 3 s. A departure is not timed under full load. | [staged-upgrades](staged-upgrades.md), [amendments](amendments.md) |
+| Work | Where it stands | Next | Details |
+|---|---|---|---|
+| The main job's wait | **Missed.** Without AVX-512 the p99 is 19 to 22 ms, and the median a tenth longer than 0.9.0's, as syncs take longer with no zeros. With AVX-512, on a noisy host, the p99 was 212 ms at best, and one run fell behind for good. Three sites have 136 to 147. | Time it on a quiet machine with AVX-512, and on a file system with a journal, where a log with no zeros costs most. A disk for each member. | [a-disk-that-falls-behind](a-disk-that-falls-behind.md), [a-cheaper-step](a-cheaper-step.md) |
+| The peak | **Both goals are missed.** Three members are limited by signatures without AVX-512, and by the executing thread where checks are cheap. Sixteen machines saved 220,000, 93,000 and 168,000 a second, where 0.9.0 saved 99,000 to 120,000 and the bare program up to 272,000. Their hosts withheld up to five of 8 cores. Overlapping heavy rounds evens an overload, and shows no clear gain in the wait. [Performance](../../docs/performance.md) has the release's runs on one machine. | Executing on several threads. A trace of that thread with AVX-512. Sixteen machines that keep all their cores. | [a-cheaper-peak](a-cheaper-peak.md#what-the-executing-thread-waits-for), [rounds-of-even-length](rounds-of-even-length.md), [sixteen-machines](sixteen-machines.md), [a-slow-member](a-slow-member.md), [overload](overload.md) |
+| Clients | The libraries and the service still take turns, though less often. A command rewrites its list of ids, at 32 bytes for each that it has paid. | Read one reply while the next request is under way. | [long-files-of-orders](long-files-of-orders.md) |
+| Restarts | Three runs each: a kill costs up to 1.05 s with 2 million entries, which **misses its goal**, and up to 1.13 s with 10 million, which meets it. | A second thread for the book. 10 million at a checkpoint's greatest age, 30 million, 100,000 a second, and sixteen at once. | [a-quick-start](a-quick-start.md#a-profile-of-the-load) |
+| Upgrades and amendments | An upgrade waits 0.4 to 0.9 s, in single runs. **On the clearing day an order waited up to 3.3 s for it.** A turn takes 0.05 s there. One departure in thirteen stood for 4.5 s as the machine was swamped, with no logs kept. | Repeat departures with `--logs`. Have all nodes pack at one time, [without waiting for a peer that calls nobody](handing-over-the-state.md#on-the-clearing-day). | [handing-over-the-state](handing-over-the-state.md), [amendments](amendments.md#on-the-clearing-day) |
+| Lone orders | Within 5 ms of a bare transfer at 1,000 and 5,000 a second, in three runs. The CPU is over half of 0.9.0's, and the aim was a third. | Orders on a stream, and fewer threads to wake. | [lone-orders](lone-orders.md) |
+| A late feed | It caught up in 5.3 to 9.9 s in three runs, which meets its goal. | Repeat it on the last commit. | [lone-orders](lone-orders.md#feeds) |
+| A wallet under load | From a million sub-accounts, 80,000 a second with AVX-512 in one short run, and 46,000 to 49,000 without. A book of 50 million ids keeps the rate of a million. | The engine's one thread. Find why a start takes 0.1 s in one run and 1.3 in another. | [a-wallet-under-a-heavy-load](a-wallet-under-a-heavy-load.md) |
+| The clearing day | **Both limits are missed.** Its first 140 s had a p99 of 1.4 s on one disk, from the upgrade, and 160 to 700 ms away from that. That is one run without AVX-512. Calm seconds may be 10 ms slower than before the packing. | Find out whether they are. Fewer bytes in history's index. A driver that puts wallets on several hosts. 0.9.0 beside it. | [packing-wallets-traffic](packing-wallets-traffic.md), [the-clearing-day](the-clearing-day.md) |
+| Groups | Their wait and their peak miss. | | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md) |
+| Age | Statements of quiet addresses, and a wiped member on a thin link. | | [statements](statements.md), [a-wiped-member-on-a-thin-link](a-wiped-member-on-a-thin-link.md) |
 
-### The last timings
+### Timings from before 0.9.0
 
 Two builds ran in turn on a quiet Zen 3, with eight members of four threads each at 20,000/s, for 6 s. The work between them gained nothing here, and groups may have become slower.
 

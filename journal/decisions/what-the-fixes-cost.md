@@ -1,6 +1,6 @@
 # What the fixes of 0.9.0 cost
 
-We keep a fix even if it slows the product. [The manual](../../docs/performance.md#what-the-fixes-of-090-cost) has the method and the newest figures. These are of a build from before `463de85a`. Its two bad runs have not come back, and are not explained.
+We keep a fix even if it slows the product. [The manual](../earlier-figures.md#what-the-fixes-of-090-cost) has the method and the newest figures. These are of a build from before `463de85a`. Its two bad runs have not come back, and are not explained.
 
 | | 0.8.0 | That build |
 |---|---|---|

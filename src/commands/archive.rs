@@ -6,7 +6,7 @@ use headwater_files::read_manifest;
 use headwater_format::Manifest;
 use headwater_reconcile::{Archive, Archiver, Verified, verify};
 
-use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs};
+use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, up_to_stay};
 use crate::output::Output;
 
 /// Save a copy of a head's history, or check one.
@@ -27,6 +27,9 @@ enum Action {
         /// Refuse a member that is not in this head.
         #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
         manifest: Option<PathBuf>,
+        /// The member is your firm's own, so follow it through a stay with no new manifest.
+        #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
+        own_member: bool,
         #[command(flatten)]
         node: NodeArgs,
         #[command(flatten)]
@@ -43,27 +46,27 @@ enum Action {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     match args.action {
-        Action::Save { folder, follow, manifest, node, ledger } => super::block_on(async {
-            let client = node.client()?;
-            let trusted = match manifest {
-                Some(file) if ledger.is_given() => Some(ledger.newest_of(&file, &client).await?),
-                None if ledger.is_given() => Some(client.manifest().await?),
-                // The rounds themselves lead to later manifests.
-                file => file.as_deref().map(read_manifest).transpose()?,
-            };
-            let trusted = match trusted {
-                Some(trusted) if ledger.is_given() => {
-                    Some(confirmed(&client, trusted, &ledger).await?)
-                }
-                trusted => trusted,
-            };
-            save(
-                Archiver::open(client, trusted, ledger.client_if_given()?, &folder).await?,
-                follow,
-                out,
-            )
-            .await
-        }),
+        Action::Save { folder, follow, manifest, own_member, node, ledger } => {
+            super::block_on(async {
+                let client = node.client()?;
+                let trusted = match manifest {
+                    Some(file) if ledger.is_given() => {
+                        Some(ledger.newest_of(&file, &client).await.or_else(up_to_stay)?)
+                    }
+                    None if ledger.is_given() => Some(client.manifest().await?),
+                    // The rounds themselves lead to later manifests.
+                    file => file.as_deref().map(read_manifest).transpose()?,
+                };
+                let trusted = match trusted {
+                    Some(trusted) if ledger.is_given() => {
+                        Some(confirmed(&client, trusted, &ledger).await?)
+                    }
+                    trusted => trusted,
+                };
+                let archiver = Archiver::open(client, trusted, ledger.client_if_given()?, &folder);
+                save(archiver.await?.at_own_member(own_member), follow, out).await
+            })
+        }
         Action::Verify { folder, manifest } => {
             let verified = verify(&Archive::open(&folder)?, &read_manifest(&manifest)?)?;
             let Verified { first, last, transfers, replayed, .. } = verified;

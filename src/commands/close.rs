@@ -114,7 +114,7 @@ fn confirm(status: &Status, out: Output) -> Result<()> {
 async fn await_settlement(client: &Client) -> Result<Status> {
     loop {
         match client.status().await {
-            Ok(status) if status.member.condition == Condition::Settled => return Ok(status.member),
+            Ok(status) if status.member.condition.has_ended() => return Ok(status.member),
             Ok(status)
                 if status.member.condition == Condition::Halted && status.member.has_paid() =>
             {

@@ -21,7 +21,6 @@ mod ledger;
 mod ledger_payment;
 mod listed;
 mod manifest;
-mod moving;
 mod node;
 mod overview;
 mod pay;
@@ -34,6 +33,7 @@ mod send;
 mod sign;
 mod statement;
 mod status;
+mod stay;
 mod trade;
 mod upgrade;
 mod wallet;
@@ -89,6 +89,7 @@ commands! {
     Amend => amend,
     Upgrade => upgrade,
     Close => close,
+    Stay => stay,
     Exit => exit,
     Claim => claim,
     Watch => watch,

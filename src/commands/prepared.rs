@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Asset, Body, Deposit, Entry, HeadId, LedgerId, Link, Manifest, Operation, PublicKey,
-    Rekey, SecretKey, Transfer, Unit, VERSION, Witness,
+    Address, Asset, Body, Deposit, Entry, HeadId, LedgerId, LifeId, Link, Manifest, Operation,
+    PublicKey, Rekey, SecretKey, Transfer, Unit, VERSION, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -37,7 +37,8 @@ pub struct Prepared {
     /// For a payment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id: Option<String>,
-    /// For a deposit of another asset than the coin: it has the code and the decimals.
+    /// For a deposit of another asset than the coin, or after a stay. It has the code and the
+    /// decimals, and names the head.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Manifest>,
 }
@@ -175,9 +176,14 @@ impl Prepared {
             .map(|(ledger, transfer)| Revocation { ledger, transfer })
     }
 
-    /// A false code would mislead the signer, so it counts only if the signed `head` vouches for it.
-    pub fn unit(&self, head: HeadId, asset: Asset) -> Unit {
-        let vouched_for = self.manifest.as_ref().filter(|it| it.hash().0 == head.0);
+    /// The first of that life, for which the life's id vouches.
+    pub fn manifest_of_life(&self, life: LifeId) -> Option<&Manifest> {
+        self.manifest.as_ref().filter(|it| it.hash().0 == life.0 && it.check().is_ok())
+    }
+
+    /// A false code would mislead the signer, so it counts only if the signed `life` vouches for it.
+    pub fn unit(&self, life: LifeId, asset: Asset) -> Unit {
+        let vouched_for = self.manifest_of_life(life);
         vouched_for.map_or_else(|| Unit::unnamed(asset), |manifest| manifest.unit(asset))
     }
 

@@ -87,7 +87,7 @@ fn verify(
                 Ok(ledger
                     .client()?
                     .expecting(Stamp::known_from(manifest, None))
-                    .settled_header(manifest.head_id())
+                    .final_header(manifest)
                     .await?)
             });
             receipt.verify(manifest, settled.context(bad)?.as_ref())

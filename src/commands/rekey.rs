@@ -99,7 +99,8 @@ impl Args {
     }
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
+pub fn run(mut args: Args, out: Output) -> Result<()> {
+    args.ledger = args.ledger.for_owner(Some(args.account.plain().owner));
     ensure!(
         !args.book.iter().chain([&args.account]).any(|it| it.plain().is_sub_account()),
         "a sub-account has its account's key and book: give the account's address"
@@ -394,7 +395,7 @@ async fn new_snapshot(
             | Answer::Rejected(Rejection::Spent { .. })
             | Answer::Forgotten => {}
             Answer::Rejected(Rejection::Settled) => {
-                let last = ledger.client()?.settled_header(head.1.head_id()).await?;
+                let last = ledger.client()?.final_header(head.1).await?;
                 return Ok(last
                     .context("it says that the head has settled, and the main ledger does not")?
                     .number);

@@ -7,7 +7,9 @@ use headwater_files::{fingerprint, read_key};
 use headwater_format::{Manifest, Terms};
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
+use super::client::{
+    HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, up_to_stay, within,
+};
 use super::prepared::{Prepared, Purpose, Revocation};
 use super::revocation::{Half, Revoking};
 use super::{deposit, ledger_payment, rekey};
@@ -38,8 +40,9 @@ pub struct Args {
     ledger: LedgerArgs,
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
+pub fn run(mut args: Args, out: Output) -> Result<()> {
     let (prepared, name) = (Prepared::read(&args.file)?, args.file.display());
+    args.ledger = args.ledger.for_owner(Some(prepared.from.owner));
     ensure!(prepared.is_signed(), "{name} is not signed yet: run `headwater sign` on it");
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     let (patience, account) = (timeout.unwrap_or(HEAD_TIMEOUT), prepared.from);
@@ -98,13 +101,16 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 rekey::finish(rekey, record, args.only.is_none().then_some(rest), out).await
             })
         }
-        (Purpose::Deposit { entry, transfer, .. }, None) => {
+        (Purpose::Deposit { deposit, entry, transfer }, None) => {
             let client = args.node.client()?;
             super::block_on(naming_stalls(&client, out, async {
                 let (first, client) =
                     (first_manifest(&client).await?, client.for_head(prepared.head));
                 let ledger = args.ledger.client()?;
-                let manifest = args.ledger.follow_amendments(&client, first).await?;
+                // Its signer has seen which life it is for.
+                let trusted = prepared.manifest_of_life(deposit.head).cloned().unwrap_or(first);
+                let manifest = args.ledger.follow_amendments(&client, trusted).await;
+                let manifest = manifest.or_else(up_to_stay)?;
                 let deadline = Instant::now() + timeout.unwrap_or(LEDGER_TIMEOUT);
                 let order = (&prepared, entry, transfer);
                 deposit::send(order, (client, manifest), &ledger, deadline, out).await

@@ -100,7 +100,14 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             Ok((text, Venue::Head))
         }
         Purpose::Deposit { deposit, entry, transfer } => {
-            let (body, head) = (&transfer.body, fingerprint(deposit.head));
+            let (body, life) = (&transfer.body, fingerprint(deposit.head));
+            let head = match prepared.manifest_of_life(deposit.head) {
+                Some(it) if !it.is_of_first_life() => {
+                    let head = fingerprint(it.head_id());
+                    format!("{head}, after the stay whose manifest has the fingerprint {life}")
+                }
+                _ => life,
+            };
             let show = |it: Entry| prepared.unit(deposit.head, it.asset).show(it.amount);
             let mut text = format!("deposit {} into the head {head}\n", show(entry));
             writeln!(text, "credit it to {}", keys(entry.address))?;

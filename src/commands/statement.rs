@@ -1,10 +1,11 @@
 use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Draft, Readers, Replaces, read_manifest};
-use headwater_format::{HeadAddress, PublicKey};
+use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
 use headwater_http::ServiceUrl;
 use headwater_reconcile::{
     Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Trust,
@@ -13,7 +14,7 @@ use headwater_reconcile::{
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
-use super::client::{AssetArg, HEAD_TIMEOUT, LedgerArgs, NodeArgs};
+use super::client::{AssetArg, HEAD_TIMEOUT, LedgerArgs, NodeArgs, up_to_stay};
 use super::listed::{self, OwnAccounts};
 use crate::output::Output;
 
@@ -78,6 +79,19 @@ pub struct Args {
     ledger: LedgerArgs,
     #[command(flatten)]
     node: NodeArgs,
+    /// The file may be a pipe, which can be read only once.
+    #[arg(skip)]
+    listed: OnceLock<Vec<Address>>,
+}
+
+impl Args {
+    fn addresses(&self, head: HeadId) -> Result<&[Address]> {
+        if let Some(all) = self.listed.get() {
+            return Ok(all);
+        }
+        let all = listed::addresses(&self.addresses, self.addresses_file.as_deref(), head)?;
+        Ok(self.listed.get_or_init(|| all))
+    }
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -123,28 +137,58 @@ async fn source(args: &Args) -> Result<Source> {
             given.as_ref().is_none_or(|it| it.includes(its) || its.includes(it)),
             "the archive is not of the head that --manifest or HEADWATER_MANIFEST names"
         );
+        let given = match given {
+            Some(it) if its.within_life_of(&it) != *its && args.ledger.is_given() => {
+                let ledger = args.ledger.for_owner(only_owner(args, it.head_id())?);
+                let newest = ledger.confirm(it, HEAD_TIMEOUT).await?;
+                Some(newest.through(its.edition()))
+            }
+            given => given,
+        };
         given.iter().try_for_each(|it| archive.prove_manifest(it))?;
         archive.require_ends_with_keys_of(given.as_ref().unwrap_or(archive.manifest()))?;
         let trust = trust(archive.manifest().clone());
         return Ok(Source::Archive(archive.into(), trust));
     }
     let client = args.node.client()?;
-    let manifest = match &args.manifest {
-        Some(file) => args.ledger.newest_of(file, &client).await?,
+    let shown = client.newest_manifest().await?;
+    let (head, first) = (shown.head_id(), shown.first());
+    let mut trusted = match &args.manifest {
+        Some(file) => {
+            let (given, name) = (read_manifest(file)?, file.display());
+            ensure!(given.head_id() == head, "the member is in head {head}, not {name}'s");
+            given
+        }
         None => {
             ensure!(
                 args.addresses.iter().any(|it| *it != it.plain().into()),
                 "a statement needs its head named: set --manifest or HEADWATER_MANIFEST, or give an \
                  address as `headwater address` prints it"
             );
-            args.ledger.follow_amendments(&client, client.manifest().await?).await?
+            first
         }
+    };
+    if args.own_member {
+        trusted = shown.clone().life_on_its_word(&trusted);
+    }
+    let ledger = args.ledger.for_owner(only_owner(args, head)?);
+    let manifest = match shown.is_within(&trusted) {
+        true => trusted,
+        false => ledger.follow_amendments(&client, trusted).await.or_else(up_to_stay)?,
     };
     let manifest = match args.own_member {
         true => manifest,
-        false => args.ledger.confirm(manifest, HEAD_TIMEOUT).await?,
+        false => ledger.confirm(manifest, HEAD_TIMEOUT).await?,
     };
     Ok(Source::Member(client.for_head(manifest.head_id()), trust(manifest)))
+}
+
+/// That of all the statements, if they have one. The head is followed for as long as it stays.
+fn only_owner(args: &Args, head: HeadId) -> Result<Option<PublicKey>> {
+    let owners = args.addresses(head)?.iter().map(|it| it.owner);
+    let mut owners = owners.chain(args.owner.iter().copied());
+    let first = owners.next();
+    Ok(first.filter(|first| owners.all(|it| it == *first)))
 }
 
 async fn write(
@@ -156,9 +200,9 @@ async fn write(
     let statement = Statement::new(source(args).await?, args.from, args.to).await?;
     let unit = args.asset.among(&statement.units())?;
     let statement = statement.in_unit(unit.clone());
-    let (head, list) = (statement.head(), args.addresses_file.as_deref());
+    let head = statement.head();
     let holder = if args.sub_accounts { Holder::account } else { Holder::address };
-    let addresses = listed::addresses(&args.addresses, list, head)?.into_iter().map(holder);
+    let addresses = args.addresses(head)?.iter().copied().map(holder);
     let holders: Vec<_> = addresses.chain(args.accounts.holders(&args.owner, head)?).collect();
     ensure!(!holders.is_empty(), "--addresses-file has no address");
     let read = |text: &Option<String>| {
@@ -186,7 +230,13 @@ async fn write(
     let (mut sheet, mut all) =
         (Sheet::new(format, unit.clone(), payment_ids, BufWriter::new(file))?, Vec::new());
     for holder in &holders {
-        all.push(statement.write(holder, given, &mut sheet).await?);
+        all.extend(statement.write(holder, given, &mut sheet).await?);
+    }
+    if statement.ends_with_stay() {
+        out.progress(
+            "this ends with a stay. For anything after that, give the manifest that `headwater \
+             amend fetch` writes",
+        );
     }
     let others: i128 = all.iter().map(|it| it.others_closing).sum();
     if others > 0 {

@@ -45,6 +45,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     ];
     rows.extend(node.who_closed().into_iter().map(|sentence| ("", sentence)));
     rows.extend(node.close_in_words().map(|sentence| ("", sentence)));
+    rows.extend(node.stay_in_words().into_iter().map(|sentence| ("stay", sentence)));
     let alarms = node.alarms().into_iter().filter(|alarm| alarm.tone == Tone::Bad);
     rows.extend(alarms.map(|it| ("ALARM", format!("{}. {}", it.brief, it.advice))));
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
@@ -59,6 +60,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     rows.extend(status.group.iter().flat_map(group_rows));
     rows.extend(list(&status.unreachable, node).map(|members| ("no link to", members)));
     rows.extend(node.amendment_in_words().map(|text| ("amendment", text)));
+    rows.extend(node.life_in_words().map(|text| ("life", text)));
     rows.extend(node.upgrade_in_words().map(|text| ("upgrade", text)));
     rows.extend(node.upgrade_advice().map(|text| ("upgrade", text)));
     if status.proposes_end {
@@ -110,7 +112,11 @@ fn payout(status: &Status) -> Row {
 fn condition(node: &NodeStatus) -> String {
     let (status, situation) = (&node.member, node.situation());
     match situation {
-        Situation::Joining | Situation::Leaving | Situation::Left => {
+        Situation::Joining
+        | Situation::Leaving
+        | Situation::Left
+        | Situation::Staying
+        | Situation::LeftOut => {
             format!("{}. {}", situation.title().to_lowercase(), node.meaning())
         }
         Situation::Slow | Situation::Refusing => {

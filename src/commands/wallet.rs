@@ -2,22 +2,23 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use headwater_format::{HeadAddress, HeadId};
-use headwater_wallet::{Past, Service, Setup};
+use headwater_format::{HeadAddress, HeadId, PublicKey};
+use headwater_wallet::{Made, Past, Service, Setup};
 use serde_json::json;
 use tokio::runtime::Builder;
 
 use crate::output::Output;
 
-/// More gain nothing, and the allocator keeps freed memory for each.
-const HTTP_THREADS: usize = 4;
+/// More only wake each other, which lengthens the waits. Long batches and signing have other threads.
+const HTTP_THREADS: usize = 2;
+const NEEDS_DATES: &str = "\nin this head, every new order needs a `created_at`";
 
 /// Run a firm's wallet as a service, which pays each payment id exactly once.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
-    /// The wallet's TOML file, as docs/wallet.md shows it.
+    /// The wallet's TOML file, as docs/build/wallet.md shows it.
     #[arg(long, global = true, value_name = "FILE", default_value = "wallet.toml")]
     config: PathBuf,
 }
@@ -26,29 +27,19 @@ pub struct Args {
 enum Action {
     /// Make a journal. The wallet fills it in from its book in the head.
     ///
-    /// Unless a service has begun their book in this head, it needs --first or --after.
+    /// Unless a service has begun their book in this head, it needs --first or --after-head.
     /// Run again, it leaves the journal as it is.
     Init {
         /// The accounts have paid no id in an earlier head, and replace no others that have.
-        #[arg(long, conflicts_with = "after")]
+        #[arg(long)]
         first: bool,
-        /// A journal that this one follows, or the earlier head's archive. None of its ids is paid again. Give it once for each. After another head, new orders need a `created_at`.
-        #[arg(long, value_name = "FOLDER")]
-        after: Vec<PathBuf>,
-        /// All that this account got in the earlier head is credited, though no journal shows that. Give it once for each.
-        #[arg(long, value_name = "ACCOUNT", requires = "after")]
-        credited: Vec<String>,
-        /// The earlier head is on another main ledger, and no wallet will run there again.
-        #[arg(long, requires = "after")]
-        other_ledger: bool,
-        /// An earlier run was for this other head, but no wallet or command has used the accounts there, or will.
-        #[arg(long, value_name = "HEAD_ID", requires = "after")]
-        unused: Vec<HeadId>,
+        /// The firm has been in this head, which has paid it out. The wallet then pays only orders whose `created_at` is later than this run.
+        #[arg(long, value_name = "HEAD_ID", conflicts_with = "first")]
+        after_head: Option<HeadId>,
+        /// If a stay left the firm out of that head: the funds key that it had there [default: the accounts' owner].
+        #[arg(long, value_name = "PUBLIC_KEY", requires = "after_head")]
+        old_owner: Option<PublicKey>,
     },
-    /// Bring the accounts over from a head that has settled, with their balances, keys, addresses and ids.
-    ///
-    /// The wallet's file must name the new head and a new journal. After any failure, run the same command again.
-    Move(super::moving::Args),
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
     Serve {
         /// Only check the file, the keys, tokens and certificates that it names, and that there is a journal.
@@ -67,36 +58,28 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     if matches!(args.action, Action::Serve { first: true, .. }) {
         // A setup of its own, as its connections end with this runtime.
-        super::block_on(Setup::load(&args.config)?.init(Past::Nowhere, &[], &[]))?;
+        super::block_on(Setup::load(&args.config)?.init(Past::Nowhere))?;
     }
     let setup = Setup::load(&args.config)?;
     let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));
     let named: BTreeMap<_, _> = named.collect();
     match args.action {
-        Action::Init { first, after, credited, other_ledger, unused } => {
-            let past = match () {
-                _ if first => Past::Nowhere,
-                _ if after.is_empty() => Past::Unsaid,
-                _ if other_ledger => Past::OnAnotherLedger(after),
-                _ => Past::In(after),
+        Action::Init { first, after_head, old_owner } => {
+            let (past, hint) = match after_head {
+                Some(head) => (Past::InEndedHead(head, old_owner), NEEDS_DATES),
+                None => (if first { Past::Nowhere } else { Past::Unsaid }, ""),
             };
             start_logging(out);
-            let outlook = super::block_on(setup.init(past, &credited, &unused))?;
-            let done =
-                if outlook.was_there { "kept the journal that is" } else { "made a journal" };
+            let is_made = super::block_on(setup.init(past))? == Made::Now;
+            let done = if is_made { "made a journal" } else { "kept the journal that is" };
             out.result(
                 &json!({
-                    "journal": journal, "accounts": accounts, "head_addresses": named,
-                    "old_journal_is_stale": outlook.is_stale, "made": !outlook.was_there,
+                    "journal": journal, "accounts": accounts, "head_addresses": named, "made": is_made,
                 }),
-                format_args!("{done} in {journal}{}{outlook}", lines(&named)),
+                format_args!("{done} in {journal}{}{hint}", lines(&named)),
             );
             Ok(())
-        }
-        Action::Move(args) => {
-            start_logging(out);
-            super::block_on(super::moving::run(args, &setup, out))
         }
         Action::Serve { check: true, .. } => {
             super::block_on(setup.check())?;

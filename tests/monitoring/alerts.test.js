@@ -103,6 +103,8 @@ test("the rules use only metrics that are given", () => {
   given.add(EXPIRY);
   // It is absent until history has been seen to grow.
   given.add("headwater_disk_full_in_days");
+  // It is absent until a close. stays.test.js reads that one.
+  given.add("headwater_window_blocks_left");
   const missing = used.filter((name) => !given.has(name));
   assert.deepEqual(missing, []);
 });
@@ -110,6 +112,11 @@ test("the rules use only metrics that are given", () => {
 const condition = (name) => ({
   'headwater_condition{condition="saving"}': 0,
   [`headwater_condition{condition="${name}"}`]: 1,
+});
+const staying = (missing, left) => ({
+  ...condition("closing"),
+  headwater_stay_orders_missing: missing,
+  headwater_window_blocks_left: left,
 });
 const cut = { 'headwater_unreachable{member="2"}': 1 };
 const spent = { headwater_dispute_reserve: 0, headwater_needs_fuel: 1 };
@@ -142,6 +149,15 @@ for (const [name, samples, alerts] of [
   ["a firm that has left", { ...condition("halted"), headwater_has_left: 1 }, []],
   ["a close", { ...condition("closing"), ...cut, headwater_dispute_reserve: 0 }, ["Closing"]],
   ["a close with too little fuel", { ...condition("closing"), ...spent }, ["Closing", "FuelLow"]],
+  [
+    "others' stay",
+    { ...condition("closing"), headwater_stay_needs_order: 1 },
+    ["Closing", "StayNeedsOrder"],
+  ],
+  ["a stay that has time", staying(1, 40), ["Closing"]],
+  ["a stay that lacks an order", staying(1, 20), ["Closing", "StayAtRisk"]],
+  ["a stay that all have ordered", staying(0, 20), ["Closing"]],
+  ["a firm that was left out", { ...condition("paid_out"), ...cut, headwater_group_slack: 0 }, []],
   ["a shared fuel key", { headwater_shares_fuel_key: 1 }, ["FuelKeyShared"]],
   ["a settled head", { ...condition("settled"), ...cut, headwater_dispute_reserve: 0 }, []],
   ["a slow recovery", condition("recovering"), ["NotStarted"]],

@@ -284,7 +284,7 @@ test("a close shows the contest window", async (context) => {
 });
 
 test("the browser can shake hands with the documented certificate", async (context) => {
-  const manual = readFileSync(new URL("../../docs/access.md", import.meta.url), "utf8");
+  const manual = readFileSync(new URL("../../docs/operate/access.md", import.meta.url), "utf8");
   const cwd = mkdtempSync(`${tmpdir()}/headwater-tls-`);
   context.after(() => rmSync(cwd, { recursive: true }));
   await promisify(execFile)("sh", ["-c", manual.match(/^openssl req[^`]*/m)[0]], { cwd });

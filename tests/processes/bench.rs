@@ -1,6 +1,7 @@
 //! The workload driver on real processes, and its audit on histories that were tampered with.
 
 mod small_copies;
+mod stays;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};

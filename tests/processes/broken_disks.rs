@@ -255,6 +255,24 @@ async fn a_node_that_cannot_read_its_newest_segment_gives_its_status_and_closes_
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_cannot_read_its_log_closes_the_life_that_a_stay_has_begun() {
+    let net = Net::funded(spec(2)).await;
+    net.stay(&[]).await.unwrap();
+    let saved = net.send(0, 1, 5).await;
+    for (_, process) in net.members() {
+        process.stop().await.unwrap();
+    }
+    start_on_unreadable_log(&net).await;
+    let is_in_life = |it: &headwater_client::api::Status| it.edition == 1 && it.ledger.is_some();
+    status_without_log(&net, saved).await;
+    let status = net.wait_for_status(member(0), is_in_life).await;
+    assert_eq!(status.condition, Condition::Halted);
+    net.client(member(0)).unwrap().close_from(status.head, saved).await.unwrap();
+    let status = net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_eq!(status.exit_amount, DEPOSIT - 5);
+}
+
 #[tokio::test]
 async fn an_order_that_it_could_not_send_yet_outlasts_the_opening_of_the_log() {
     let (net, saved) = stopped_pair_with_kits().await;

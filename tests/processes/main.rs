@@ -48,6 +48,7 @@ mod room;
 mod saved_balances;
 mod staging;
 mod statements;
+mod stay_readers;
 mod stays;
 mod stored_files;
 mod support;

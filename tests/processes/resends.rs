@@ -38,7 +38,6 @@ async fn they_never_lock_later_ones_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a saved transfer's resend waits for a round")]
 async fn a_saved_one_that_is_past_its_date_needs_no_peer() {
     let net = Net::funded(spec(2)).await;
     let client = net.client(member(0)).unwrap();
@@ -70,6 +69,5 @@ async fn a_saved_one_that_is_past_its_date_needs_no_peer() {
             answer = client.submit(&bytes, Duration::from_millis(250)).await.unwrap();
         }
     }
-    assert!(answer != Answer::Unknown, "known issue: a saved transfer's resend waits for a round");
     assert_eq!(answer, saved);
 }

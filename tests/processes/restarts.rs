@@ -1,12 +1,19 @@
 //! Members that stop, crash or lose their disks, while the others keep paying.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use headwater_client::api::Condition;
 use headwater_devnet::{Spec, wait_for};
 use headwater_files::ExitKit;
-use headwater_format::{Answer, Asset, Output};
+use headwater_format::{Answer, Asset, Certificate, Output};
+use headwater_store::RealDisk;
 
 use crate::support::*;
 
@@ -79,6 +86,73 @@ async fn all_members_lose_power_at_once() {
     .await;
 }
 
+/// Each file's name, length and time.
+fn listing(data: &Path) -> BTreeSet<(OsString, u64, SystemTime)> {
+    let files = data.read_dir().unwrap().map(Result::unwrap);
+    let known = files.filter_map(|it| Some((it.file_name(), it.metadata().ok()?)));
+    known.map(|(name, it)| (name, it.len(), it.modified().unwrap())).collect()
+}
+
+/// Each start is killed a fifth later than the last, and so loses what it has not synced, until one has
+/// recovered. The head's unit tests stop a start at each of its writes.
+#[tokio::test]
+async fn a_member_that_is_killed_all_through_its_start_is_guarded_once_at_every_moment() {
+    let mut spec = Spec { disk_faults: true, ..spec(MEMBERS) };
+    spec.terms.checkpoint_transfers = 2_000;
+    pay_through(spec, async |net| {
+        let (node, data) = (net.member(member(0)), net.data_folder(member(0)));
+        let manifest = ExitKit::read(&data.join("exit-kit.json")).unwrap().manifest;
+        net.wait_for_status(member(0), |status| status.saved > 250).await;
+        let recoveries = || fs::read_to_string(node.log()).unwrap().matches("recovered at").count();
+        node.kill();
+        let (before, mut life) = (recoveries(), Duration::from_millis(1));
+        while recoveries() < before + 2 {
+            let saved = net.wait_for_status(member(1), |_| true).await.saved;
+            let best = headwater_node::read_log(&data, &manifest, |_| {}).unwrap().best;
+            assert!(best.unwrap().number() >= saved, "a guard could not contest after {life:?}");
+            let untouched = listing(&data);
+            node.start().unwrap();
+            tokio::time::sleep(life).await;
+            node.pause();
+            match RealDisk::open(&data) {
+                Ok(_lock) => assert!(listing(&data) == untouched, "it wrote with no lock"),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::ResourceBusy),
+            }
+            node.kill();
+            life = life.mul_f64(1.2);
+        }
+        node.start().unwrap();
+        wait_for_progress(net, 0).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_whose_load_never_ends_still_contests_and_settles() {
+    let net = Net::funded(spec(2)).await;
+    let stale = net.client(member(1)).unwrap().latest_snapshot().await.unwrap();
+    let (node, data) = (net.member(member(0)), net.data_folder(member(0)));
+    let segments = || {
+        listing(&data)
+            .into_iter()
+            .map(|it| it.0)
+            .filter(|it| it.to_string_lossy().starts_with("log-"))
+    };
+    // The rounds so far are then in a segment that only the load reads.
+    let first = data.join(segments().next().unwrap());
+    node.stop().await.unwrap();
+    node.start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    net.send(1, 0, 500).await;
+    net.members().for_each(|(_, process)| process.kill());
+    fs::remove_file(&first).unwrap();
+    // A link to itself fails every read, even root's.
+    std::os::unix::fs::symlink(&first, &first).unwrap();
+    node.start().unwrap();
+    wait_for_log(node, "the state cannot be loaded just now").await;
+    assert_contests(&net, stale).await;
+}
+
 #[tokio::test]
 async fn a_member_comes_back_with_an_empty_disk() {
     let mut spec = spec(MEMBERS);
@@ -87,7 +161,7 @@ async fn a_member_comes_back_with_an_empty_disk() {
     pay_through(spec, async |net| {
         wait_for_progress(net, 1).await;
         net.member(member(1)).kill();
-        std::fs::remove_dir_all(net.data_folder(member(1))).unwrap();
+        fs::remove_dir_all(net.data_folder(member(1))).unwrap();
         net.member(member(1)).start().unwrap();
         wait_for_progress(net, 1).await;
     })
@@ -104,13 +178,17 @@ async fn a_member_that_cannot_open_its_store_still_contests_and_settles() {
     // A folder in place of each of the store's files fails every read, also for root.
     for file in net.data_folder(member(0)).read_dir().unwrap().map(|file| file.unwrap().path()) {
         if !file.ends_with("exit-kit.json") && !file.is_dir() {
-            std::fs::remove_file(&file).unwrap();
-            std::fs::create_dir(&file).unwrap();
+            fs::remove_file(&file).unwrap();
+            fs::create_dir(&file).unwrap();
         }
     }
     net.member(member(0)).start().unwrap();
     wait_for_log(net.member(member(0)), "only contests and settles").await;
+    assert_contests(&net, stale).await;
+}
 
+/// Member 1 closes on a snapshot from before it paid member 0 500 coins.
+async fn assert_contests(net: &Net, stale: Certificate) {
     let payout = headwater_format::EntryId::of_member_payout(stale.header.head, 0, Asset::COIN);
     net.close_with(member(1), stale).await.unwrap();
     let find =

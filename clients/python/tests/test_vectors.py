@@ -267,3 +267,29 @@ def test_an_output_takes_nothing_inexact(mistake):
 def test_the_entry_that_stands_for_a_list_can_be_hashed_in_a_certificate(case):
     entry = Entry.model_validate_json(json.dumps(case["unpaid"]))
     assert wire.ENTRIES.build([entry.model_dump()])[4:].hex() == case["unpaid_bytes"]
+
+
+STAY = load("stay")
+
+
+def test_a_manifest_after_a_stay_has_its_hash_and_comes_back_whole():
+    for name, digest in (("manifest", "life"), ("amended", "amended_hash")):
+        manifest = parse(Manifest, STAY[name])
+        manifest.check()
+        assert (manifest.hash, json.loads(manifest.model_dump_json())) == (STAY[digest], STAY[name])
+
+
+@each(STAY["certificates"])
+def test_a_certificate_that_a_stay_has_undone_is_invalid(case):
+    verify = partial(
+        parse(Certificate, case["certificate"]).verify, parse(Manifest, STAY["amended"])
+    )
+    assert broken_rule(verify) == case["error"]
+
+
+@each(STAY["receipts"])
+def test_a_receipt_across_a_stay_needs_its_manifest_or_the_header_before_it(case):
+    manifest, receipt = parse(Manifest, STAY["manifest"]), parse(Receipt, case["receipt"])
+    settled = case["settled"] and parse(Header, case["settled"])
+    verify = partial(receipt.verify, manifest.through(case["edition"]), receipt.id, settled)
+    assert (broken_rule(verify) is None) == (case["error"] is None)

@@ -52,7 +52,7 @@ export function verifyAccount(
   address: string,
   settled?: Header,
 ): { snapshot: number; record: Account } {
-  const own = verifyChain(receipt, manifest);
+  const own = verifyChain(receipt, manifest, settled);
   const record = verifyAccountProof(receipt.account, own, address);
   verifySaved(receipt, own, manifest, settled);
   return { snapshot: Number(own.number), record };

@@ -3,7 +3,9 @@
 import { ApiError, ensure, type HeadwaterError, Invalid } from "./errors.js";
 import { type Order, type Refused, type Report, textOf } from "./orders.js";
 
-const BATCH_ORDERS = 1000;
+// A request has as many orders as went before it, within these. Each costs the wait for a round.
+const LEAST_ORDERS = 1000;
+const MOST_ORDERS = 8000;
 const PASSING_CODES = ["busy", "not_ready", "rate_limited"];
 
 /** `place` is the order's in the caller's list. */
@@ -34,9 +36,13 @@ export function rowsOf(orders: readonly Order[]): Row[] {
 
 export function openBatches(rows: Row[], whole: boolean): Row[][] {
   const left = rows.filter((row) => whole || !row.hasEnded);
-  const size = whole ? Math.max(left.length, 1) : BATCH_ORDERS;
-  const length = Math.ceil(left.length / size);
-  return Array.from({ length }, (_, at) => left.slice(at * size, (at + 1) * size));
+  const batches = [];
+  for (let at = 0; at < left.length;) {
+    const size = whole ? left.length : Math.min(Math.max(at, LEAST_ORDERS), MOST_ORDERS);
+    batches.push(left.slice(at, at + size));
+    at += size;
+  }
+  return batches;
 }
 
 export function requestFor(batch: Row[], whole: boolean): Uint8Array<ArrayBuffer> {

@@ -38,7 +38,16 @@ export type SubAccountToken = z.output<typeof SubAccountToken>;
 export const StatementPage = Unit.partial().extend({
   lines: z.array(
     z.object({
-      kind: z.enum(["deposit", "received", "moved", "paid", "withdrawn", "offered", "returned"]),
+      kind: z.enum([
+        "deposit",
+        "received",
+        "moved",
+        "paid",
+        "withdrawn",
+        "offered",
+        "returned",
+        "paid_out",
+      ]),
       amount: Amount,
       balance: Amount.nullable(),
       id: z.string().nullable(),

@@ -75,7 +75,7 @@ export class Evidence {
     const [status, { settled }] = [await this.#ask(Status, ["status"]), this.trust];
     const [first, last] = [body.valid_from ?? 0n, body.valid_until ?? Infinity];
     if (settled === undefined && status.snapshot_height <= last) {
-      const hasEnded = status.condition === "settled";
+      const hasEnded = status.condition === "settled" || status.condition === "paid_out";
       const advice = hasEnded ? "Give the client the `settled` header" : CANCEL;
       throw new Unproven(`the transfer has not expired. ${advice}`);
     }

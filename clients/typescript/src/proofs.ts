@@ -7,7 +7,17 @@ import { ADDRESS } from "./address.js";
 import { signsHeader } from "./beat.js";
 import { ensure, Invalid } from "./errors.js";
 import { accountsDigest, Header, headerHash, type ShownHeader } from "./header.js";
-import { Amount, fromJson, HeaderSignature, Hex32, Signature, U32, U8, U64 } from "./json.js";
+import {
+  Amount,
+  fromJson,
+  HeaderSignature,
+  Hex32,
+  Signature,
+  Total,
+  U32,
+  U8,
+  U64,
+} from "./json.js";
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
 import { COIN, Unit } from "./units.js";
@@ -25,6 +35,19 @@ import {
 } from "./wire.js";
 
 const [MAX_ASSETS, MAX_DECIMALS] = [8, 18];
+
+/** A stay ends one life of a head, and begins the next. */
+const Life = z.union([
+  z.strictObject({
+    begins: z.object({
+      /** The header on which the life before was settled. */
+      after: z.object({ number: U64, hash: Hex32 }),
+      refunds: U64,
+      refunded: z.record(z.string().regex(/^(0|[1-9][0-9]{0,8})$/), Total),
+    }),
+  }),
+  z.strictObject({ continues: Hex32 }),
+]);
 
 const Edition = z.object({
   version: U8,
@@ -47,7 +70,13 @@ const Edition = z.object({
   /** Besides the coin. */
   assets: z.array(Unit.extend({ min_deposit: Amount })).optional(),
   amends: z
-    .object({ head: Hex32, previous: Hex32, edition: U32, founders: z.array(Hex32) })
+    .object({
+      head: Hex32,
+      previous: Hex32,
+      edition: U32,
+      founders: z.array(Hex32),
+      life: Life.optional(),
+    })
     .optional(),
 });
 
@@ -87,6 +116,9 @@ const HEAD_ASSET = P.struct({
 });
 const AMENDS = P.struct({ head: HASH, previous: HASH, edition: P.U32LE, founders: list(KEY) });
 const MANIFEST_V2 = P.struct({ first: MANIFEST, amends: option(AMENDS), assets: list(HEAD_ASSET) });
+const MANIFEST_V3 = P.tuple([MANIFEST_V2, P.bytes(null)]);
+const BEGINS = P.tuple([P.U8, P.U64LE, HASH, P.U64LE, list(P.tuple([P.U32LE, P.U128LE]))]);
+const CONTINUES = P.tuple([P.U8, HASH]);
 const ENTRIES = list(P.struct({ amount: P.U64LE, asset: ASSET, address: ADDRESS }));
 
 const TERM_RANGES = [
@@ -105,8 +137,22 @@ export function manifestHash(manifest: Manifest): string {
   const { version, assets = [], amends = null } = manifest;
   if (version <= VERSION && assets.length === 0 && !amends)
     return hashOf("head", MANIFEST, manifest);
-  return hashOf("head", MANIFEST_V2, { first: manifest, amends, assets });
+  const fields = { first: manifest, amends, assets };
+  if (amends?.life === undefined) return hashOf("head", MANIFEST_V2, fields);
+  return hashOf("head", MANIFEST_V3, [fields, lifeBytes(amends.life)]);
 }
+
+function lifeBytes(life: z.output<typeof Life>): Uint8Array {
+  if ("continues" in life) return CONTINUES.encode([2, life.continues]);
+  const { after, refunds, refunded } = life.begins;
+  // An object lists keys that are numbers in rising order.
+  const sums = Object.entries(refunded).map(([asset, sum]): [number, bigint] => [+asset, sum]);
+  return BEGINS.encode([1, after.number, after.hash, refunds, sums]);
+}
+
+/** Undefined unless a stay made this manifest. */
+export const beginningOf = ({ amends }: Manifest) =>
+  amends?.life && "begins" in amends.life ? amends.life.begins : undefined;
 
 /** It vouches only for a first manifest: anyone can write an amended one for any head. */
 export const headId = (manifest: Manifest): string =>
@@ -159,7 +205,8 @@ export function checkManifest(manifest: Manifest): void {
   const isLine = [...earlier, manifest].every((it, at) => it.amends?.previous === before[at]);
   ensure(isLine, "Earlier", "its earlier manifests are not those that it follows");
   ensure(
-    version === VERSION + Number(assets.length > 0 || amends !== undefined),
+    version ===
+      VERSION + Number(assets.length > 0 || amends !== undefined) + Number(!!amends?.life),
     "Version",
     "the manifest's version does not fit its fields",
   );
@@ -188,7 +235,7 @@ export function verifyCertificate(certificate: Certificate, newest: Manifest): v
   const { header, signatures, unpaid } = certificate;
   const [manifest] = manifestsOf(header, newest);
   const { withdrawals, member_totals } = header;
-  verifySigned(header, signatures, manifest);
+  verifySigned(header, signatures, newest);
   ensurePresent(manifest, newest);
   const fits = member_totals.length === manifest.members.length;
   ensure(fits, "MemberCount", "it needs one total for each member");
@@ -221,6 +268,12 @@ export function ensurePresent(signers: Manifest, manifest: Manifest): void {
 
 export function verifySigned(header: ShownHeader, signatures: string[], newest: Manifest): void {
   const [[manifest], { head }] = [manifestsOf(header, newest), header];
+  // A later life uses the numbers above the header on which this one has ended.
+  const editions = [...(newest.earlier ?? []), newest];
+  const later = editions.slice(editions.indexOf(manifest) + 1);
+  const last = later.map(beginningOf).find((it) => it !== undefined)?.after;
+  const isKept = !last || header.number < last.number || headerHash(header) === last.hash;
+  ensure(isKept, "Undone", "a stay has settled the head on an earlier snapshot");
   const fits = signatures.length === manifest.members.length;
   ensure(fits, "MemberCount", "it needs one signature for each member");
   const [hash, inBeat] = [headerHash(header), accountsDigest(header) !== undefined];

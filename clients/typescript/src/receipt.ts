@@ -13,6 +13,7 @@ import {
   checkManifest,
   ensurePresent,
   everyPair,
+  headId,
   type Manifest,
   manifestsOf,
   speaksFor,
@@ -68,7 +69,7 @@ export function verifyReceipt(
 ): number {
   const { id, transfer, salt } = receipt;
   ensure(id === transferId.toLowerCase(), "OtherTransfer", "it is for another transfer");
-  const own = verifyChain(receipt, manifest);
+  const own = verifyChain(receipt, manifest, settled);
   const isIts = transfer === undefined || bodyId(transfer) === id;
   ensure(isIts, "Transfer", "the transfer that it shows does not have its id");
   const leaf = salt === undefined ? id : parent(salt, id);
@@ -79,11 +80,22 @@ export function verifyReceipt(
   return Number(own.number);
 }
 
-/** Returns the snapshot's header, which a certificate vouches for. */
-export function verifyChain(receipt: SavedHeader, manifest: Manifest): ShownHeader {
+/** Whether its links lead through that header, as they do to a certificate after a stay. */
+function passes({ links: [first, ...rest] }: SavedHeader, settled?: Header | number): boolean {
+  if (typeof settled !== "object" || typeof first !== "object") return false;
+  const last = headerHash(settled);
+  return follow(first, rest).some(({ hash }) => hash === last);
+}
+
+/** Returns the snapshot's header, which a certificate or the settlement vouches for. */
+export function verifyChain(
+  receipt: SavedHeader,
+  manifest: Manifest,
+  settled?: Header | number,
+): ShownHeader {
   checkManifest(manifest);
   const certified = receipt.certificate.header;
-  verifySigned(certified, receipt.certificate.signatures, manifest);
+  if (!passes(receipt, settled)) verifySigned(certified, receipt.certificate.signatures, manifest);
   const [own, ...rest] = [...receipt.links, certified];
   ensure(typeof own === "object", "Links", NO_CHAIN);
   follow(own, rest);
@@ -96,6 +108,10 @@ export function verifySaved(
   manifest: Manifest,
   settled?: Header | number,
 ): void {
+  if (passes(receipt, settled)) {
+    ensure(own.head === headId(manifest), "OtherHead", "it is from another head");
+    return;
+  }
   let signers = savers(receipt, own, manifest, settled);
   // Former members can go on signing under their manifest.
   if (receipt.descent !== undefined && !speaksFor(signers, manifest)) {

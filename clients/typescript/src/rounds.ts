@@ -53,7 +53,7 @@ export async function savedRound(nodes: Nodes, trust: Trust, number: number): Pr
   const { header, events, transfers, record } = decoded(bytes, number);
   const receipt = await call(nodes, SavedHeader, ["snapshots", number, "receipt"], { head });
   const manifest = await trust.check((known) => {
-    const own = verifyChain(receipt, known);
+    const own = verifyChain(receipt, known, trust.settled);
     verifySaved(receipt, own, known, trust.settled);
     const isIts = headerHash(own) === headerHash(header) && header.number === BigInt(number);
     ensure(isIts, "Proof", `that is not snapshot ${number}`);

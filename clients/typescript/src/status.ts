@@ -16,6 +16,7 @@ export const Condition = z.enum([
   "halted",
   "closing",
   "settled",
+  "paid_out",
 ]);
 
 const LedgerStatus = z.object({
@@ -54,6 +55,15 @@ const Amendment = z.object({
   obstacle: Text.nullable(),
   refuses_transfers: Flag,
 });
+
+const Stay = z.object({
+  lists: z.array(z.object({ stayers: Members, ordered_by: Members })),
+  signed_by: Members,
+  obstacle: Text.nullable(),
+  height: Count.nullable(),
+});
+
+const Life = z.object({ stays: Count, id: Hex32, first_snapshot: Count, paid_out: z.array(Hex32) });
 
 const GroupStatus = z.object({
   node: Text,
@@ -154,6 +164,8 @@ export const Status = z.object({
     .nullish(),
   awaited_release: Text.nullish(),
   amendment: Amendment.nullish(),
+  stay: Stay.nullish(),
+  life: Life.nullish(),
   close_held_by: Text.nullish(),
   unheard: z.object({ peers: Members, watchtower: Flag }).nullish(),
   has_no_snapshot: Flag.optional(),

@@ -1,4 +1,4 @@
-/** Offers and reservations as a wallet service has them. See docs/assets.md. */
+/** Offers and reservations as a wallet service has them. See docs/build/assets.md. */
 
 import { z } from "zod";
 

@@ -7,7 +7,7 @@ import { call } from "./calls.js";
 import { Invalid, Unproven } from "./errors.js";
 import type { Header } from "./header.js";
 import type { Nodes } from "./nodes.js";
-import { headId, Manifest, manifestHash, parseManifest, speaksFor } from "./proofs.js";
+import { beginningOf, headId, Manifest, manifestHash, parseManifest, speaksFor } from "./proofs.js";
 
 export const OR_OWN = "ownMember: true if the member is your firm's own";
 
@@ -77,7 +77,7 @@ export class Trust {
     throw new Unproven("the member is not in the head that the address names");
   }
 
-  /** Verifies under the known manifest, or under a later one that has all its head keys. */
+  /** Verifies under the known manifest, or a later one of its life with all its head keys. */
   async check<T>(verify: (manifest: Manifest) => T, deadline?: number): Promise<T> {
     const known = await this.manifest(deadline);
     const first = attempt(verify, known);
@@ -88,13 +88,15 @@ export class Trust {
     for (const [at, edition] of editions.entries()) {
       const later = { ...edition, earlier: editions.slice(0, at) };
       const isLater = at > (known.earlier?.length ?? 0) && headId(later) === headId(known);
+      // A stay that a rollback has erased bears all its signatures too.
+      if (at > (known.earlier?.length ?? 0) && beginningOf(later)) break;
       const verdict = isLater && speaksFor(later, known) ? attempt(verify, later) : first;
       if (!(verdict instanceof Invalid)) return verdict;
     }
     throw new Invalid(
       first.rule,
-      `${first.message}. If a firm has left or replaced its keys, give the client the manifest ` +
-        "that `headwater amend fetch` writes",
+      `${first.message}. After a stay, or if a firm has left or replaced its keys, give the ` +
+        "client the manifest that `headwater amend fetch` writes",
     );
   }
 }

@@ -219,3 +219,29 @@ each("the entry that stands for a list has an address", load("lists").cases, (on
   const { owner, number } = hw.parseAddress(one.unpaid.address);
   assert.deepEqual([owner, number], [one.hash, one.list.length]);
 });
+
+const stay = load("stay");
+
+test("a manifest after a stay has its hash", () => {
+  for (const [manifest, hash] of [
+    [stay.manifest, stay.life],
+    [stay.amended, stay.amended_hash],
+  ]) {
+    hw.checkManifest(manifestOf({ manifest }));
+    assert.equal(hw.manifestHash(manifestOf({ manifest })), hash);
+  }
+});
+
+each("a certificate that a stay has undone is invalid", stay.certificates, (one) => {
+  const manifest = manifestOf({ manifest: stay.amended });
+  const verify = () => hw.verifyCertificate(parse(format.Certificate, one.certificate), manifest);
+  assert.equal(brokenRule(verify), one.error);
+});
+
+each("a receipt across a stay needs its manifest or the header before it", stay.receipts, (one) => {
+  const manifest = manifestOf({ manifest: stay.manifest.earlier[one.edition] ?? stay.manifest });
+  const receipt = hw.parseReceipt(JSON.stringify(one.receipt));
+  const settled = one.settled ? hw.parseHeader(JSON.stringify(one.settled)) : undefined;
+  const broken = brokenRule(() => hw.verifyReceipt(receipt, manifest, receipt.id, settled));
+  assert.equal(broken === null, one.error === null);
+});

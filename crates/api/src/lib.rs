@@ -16,6 +16,7 @@ mod payments;
 mod reads;
 mod stall;
 mod status;
+mod staying;
 mod stream;
 mod summary;
 mod upgrading;
@@ -36,6 +37,7 @@ pub use payments::*;
 pub use reads::*;
 pub use stall::*;
 pub use status::*;
+pub use staying::*;
 pub use stream::*;
 pub use summary::*;
 pub use upgrading::*;
@@ -48,5 +50,5 @@ pub const AS_OF_HEADER: &str = "headwater-as-of";
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The most items that a request may ask for.
 pub const MAX_LIMIT: usize = 1000;
-/// On a WebSocket's handshake: the newest format that the node reads. Releases before 0.8.0 omit it.
+/// On a WebSocket's handshake: the newest format that the node reads.
 pub const FORMAT_HEADER: &str = "headwater-format";

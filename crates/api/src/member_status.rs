@@ -5,7 +5,9 @@ use headwater_format::{HeadId, Sum, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{AmendmentStatus, CloseHold, Closer, Debt, GroupStatus, PeerReport};
+use crate::{
+    AmendmentStatus, CloseHold, Closer, Debt, GroupStatus, LifeStatus, PeerReport, StayStatus,
+};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -25,6 +27,15 @@ pub enum Condition {
     Closing,
     /// The `Settle` is final.
     Settled,
+    /// A stay that is final has paid this member out, and the head goes on without it.
+    PaidOut,
+}
+
+impl Condition {
+    /// The main ledger has paid this member for good, and its node has the snapshot for that.
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Settled | Self::PaidOut)
+    }
 }
 
 /// Whether the node's firm is one of the head's members now.
@@ -116,6 +127,11 @@ pub struct Status {
     pub edition: u32,
     #[serde(default)]
     pub amendment: Option<AmendmentStatus>,
+    #[serde(default)]
+    pub stay: Option<StayStatus>,
+    /// None in the head's first.
+    #[serde(default)]
+    pub life: Option<LifeStatus>,
     /// Those that say so, this one included.
     #[serde(default)]
     pub closed_by: Vec<Closer>,
@@ -220,7 +236,7 @@ impl Status {
     }
 
     pub fn has_paid(&self) -> bool {
-        self.condition == Condition::Settled
+        self.condition.has_ended()
             || self.ledger.as_ref().is_some_and(|ledger| ledger.paid_height.is_some())
     }
 
@@ -317,11 +333,5 @@ pub struct LaneRoom {
     pub can_add_entry: bool,
     pub can_withdraw: bool,
     /// How many more accounts can get their first link or `Rekey` through this member.
-    #[serde(default = "unlimited")]
     pub records_left: u64,
-}
-
-/// For a node from before 0.8.0, which keeps no records.
-fn unlimited() -> u64 {
-    u32::MAX.into()
 }

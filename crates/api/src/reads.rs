@@ -157,6 +157,9 @@ pub struct SubEntriesQuery {
     #[serde_as(as = "StringWithSeparator<CommaSeparator, u32>")]
     #[serde(default)]
     pub subs: Vec<u32>,
+    /// Passes no barrier, and leaves out the entries that a round which is not saved yet spends.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub last_saved: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

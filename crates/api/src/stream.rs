@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
-use headwater_format::{Answer, Certificate, decode, encode};
+use headwater_format::{Answer, Certificate, HeldRounds, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ApiError, ErrorCode};
@@ -17,8 +17,9 @@ pub const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 const SUBMIT: u8 = 0;
 const FOLLOW: u8 = 1;
-/// The kind after those of [`ServerFrame`].
+/// The kinds after those of [`ServerFrame`].
 const RETRY_AFTER: u8 = 2;
+const PROOF: u8 = 3;
 /// The kind and the count.
 const SUBMIT_HEAD_BYTES: usize = 1 + 4;
 /// The tag and the length.
@@ -29,7 +30,14 @@ pub struct StreamQuery {
     /// Asks for [`RetryAfter`] frames, which a client that does not know them could not skip.
     #[serde(default)]
     pub retry_after: bool,
+    /// Likewise for [`Proof`] frames.
+    #[serde(default)]
+    pub proofs: bool,
 }
+
+/// For the `saved` answers in the frame that follows it. It may leave some of them out.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Proof(pub HeldRounds);
 
 /// The least time to wait before sending a refused transfer again. As a frame, it is for the
 /// refusals in the frame that follows it.
@@ -81,6 +89,17 @@ impl RetryAfter {
     pub fn from_frame(frame: &[u8]) -> Option<Self> {
         let ms = frame.strip_prefix(&[RETRY_AFTER])?.try_into().ok()?;
         Some(Self { ms: u32::from_le_bytes(ms) })
+    }
+}
+
+impl Proof {
+    pub fn frame(&self) -> Bytes {
+        encode(&(PROOF, &self.0)).into()
+    }
+
+    /// None for a frame of another kind, or one that cannot be read.
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        decode(frame.strip_prefix(&[PROOF])?).ok().map(Self)
     }
 }
 

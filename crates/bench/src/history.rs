@@ -85,6 +85,8 @@ pub struct BlockUse {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct HeadHistory {
     pub head: usize,
+    /// The newest, with all before it.
+    #[borsh(serialize_with = "write_editions", deserialize_with = "read_editions")]
     pub manifest: Manifest,
     pub plan: Plan,
     /// By key.
@@ -133,13 +135,16 @@ pub enum Verdict {
     /// Malformed or unbalanced.
     Faulty,
     Spent,
-    /// Expired, or the head settled without it.
+    /// Expired, or a settlement came first.
     TooLate,
     Refused {
         resend_us: u64,
     },
     Pending,
     Unknown,
+    PayeeLeft,
+    OwnerLeft,
+    InputNeverMade,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -181,7 +186,7 @@ pub struct Sighting {
     pub header_hash: Hash,
 }
 
-/// The main ledger's account of one head, at the end.
+/// The main ledger's account of one head at the end, in its last life.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct OnLedger {
     pub height: u64,
@@ -202,10 +207,27 @@ pub struct Payout {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum PaidFor {
-    Withdrawal { number: u64 },
-    Member { member: usize },
-    Owner { leaf: u64 },
-    Refund { deposit: TransferId },
+    Withdrawal {
+        number: u64,
+    },
+    Member {
+        member: usize,
+    },
+    Owner {
+        leaf: u64,
+    },
+    Refund {
+        deposit: TransferId,
+    },
+    /// Stays count from 0. These two are of the life that it ended, and the two above of the last.
+    LeftOut {
+        stay: u32,
+        member: usize,
+    },
+    OwnerAtStay {
+        stay: u32,
+        leaf: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -290,4 +312,17 @@ impl Trace {
         let verdict = Verdict::Saved { snapshot: self.snapshot };
         self.is_saved().then_some(Heard { at_us, step, member, verdict })
     }
+}
+
+/// A manifest's own bytes lack its earlier editions.
+fn write_editions(manifest: &Manifest, to: &mut impl std::io::Write) -> std::io::Result<()> {
+    manifest.editions().rev().try_for_each(|it| BorshSerialize::serialize(it, to))
+}
+
+fn read_editions(from: &mut impl std::io::Read) -> std::io::Result<Manifest> {
+    let newest = Manifest::deserialize_reader(from)?;
+    let earlier = (0..newest.edition()).map(|_| Manifest::deserialize_reader(from));
+    let mut earlier = earlier.collect::<Result<Vec<_>, _>>()?;
+    earlier.reverse();
+    Ok(Manifest { earlier, ..newest })
 }

@@ -23,6 +23,7 @@ pub struct Report {
     pub notes: Vec<String>,
     pub phases: Vec<PhaseReport>,
     pub exit_blocks: Option<u64>,
+    pub stay_blocks: Option<u64>,
     pub deposit_blocks: Option<u64>,
     pub withdrawal_blocks: Option<u64>,
     pub unpaid_pages: Option<u64>,
@@ -163,6 +164,7 @@ impl Report {
             notes: record.notes,
             phases: phases.collect(),
             exit_blocks: worst(|head| head.exit_blocks),
+            stay_blocks: worst(|head| head.stay_blocks),
             deposit_blocks: worst(|head| head.deposit_blocks),
             withdrawal_blocks: worst(|head| head.withdrawal_blocks),
             unpaid_pages: heads.iter().filter_map(|h| h.unpaid_pages).reduce(u64::saturating_add),
@@ -222,6 +224,7 @@ impl Report {
             ("slowest deposit", self.deposit_blocks),
             ("slowest withdrawal", self.withdrawal_blocks),
             ("slowest exit", self.exit_blocks),
+            ("slowest stay", self.stay_blocks),
         ] {
             blocks.map_or(Ok(()), |blocks| writeln!(f, "{what:20}{blocks} blocks"))?;
         }

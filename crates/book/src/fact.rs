@@ -8,7 +8,8 @@ use headwater_format::Address;
 
 use crate::{Note, short_hash};
 
-/// A nonce that starts with one of these is a fact.
+/// A nonce that starts with one of these is a fact. Only release 0.9.0 wrote the first kind, for each
+/// reader of a feed, and nothing goes by it.
 const READER: [u8; 3] = *b"rdr";
 const FORMER: [u8; 3] = *b"fmr";
 
@@ -19,11 +20,6 @@ pub struct Fact {
 }
 
 impl Fact {
-    /// The reader of this name has asked for a feed.
-    pub fn reader(name: &str) -> Self {
-        Self { kind: READER, subject: short_hash("wallet reader", &name) }
-    }
-
     /// The address was given up before this head.
     pub fn former(address: Address) -> Self {
         Self { kind: FORMER, subject: short_hash("wallet former", &address) }

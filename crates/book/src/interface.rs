@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
     Account, Address, Answer, Body, Entry, EntryId, Hash, HeadId, Offered, Output, PublicKey,
-    SecretKey, Transfer, TransferId, Unproven, Witness, encode,
+    SecretKey, Stop, Transfer, TransferId, Unproven, Witness, decode, encoded_len,
 };
 
 use crate::{Bar, IdHash, Listing, OffersSaid, Pocket, Record, Refusal, Reply, Task, Wanted};
@@ -70,6 +70,18 @@ pub struct Scope {
     pub account: Address,
 }
 
+impl Scope {
+    /// Stands for all the ids of a head that has paid the firm out on the header with this hash. No
+    /// head has that id, so nobody can read them, and a book that adopts it pays only later orders.
+    pub fn of_ended_head(last: Hash, owner: PublicKey) -> Self {
+        Self { head: HeadId(last.0), account: Address::carrier(owner) }
+    }
+
+    pub fn is_of_ended_head(&self, own_head: HeadId) -> bool {
+        self.head != own_head && self.account == Address::carrier(self.account.owner)
+    }
+}
+
 /// Where ids have ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Source {
@@ -89,11 +101,30 @@ pub struct HeadStatus {
     pub settled_ms: Option<u64>,
     /// The member says that it has settled, and only the main ledger could show that.
     pub needs_ledger: bool,
+    /// A final stay that the wallet does not pass. Every proven record is then of the life's last header.
+    pub stop: Option<Stop>,
     /// The lowest snapshot whose certified header was seen to have version 3.
     pub links_from: Option<u64>,
     pub is_saving: bool,
     /// The main ledger's final height, or the snapshot's if that is higher.
     pub height: u64,
+}
+
+/// What the main ledger says of the firm's payout. The wallet needs no member to hear it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PayoutNews {
+    /// The tip shows the firm paid out, though a rollback may still undo that.
+    pub is_on_tip: bool,
+    /// The time of a block that had the payout before it was final, or 0.
+    pub not_final_ms: u64,
+}
+
+/// The key by which a wallet goes at a stay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BookOwner {
+    pub key: PublicKey,
+    /// The records at this stop have shown that it is the book's.
+    pub seen_at: Option<Stop>,
 }
 
 /// The shell asks members until it can give the event of the same name, once.
@@ -106,6 +137,12 @@ pub enum Question {
         book: Scope,
         after: TransferId,
         snapshot: u64,
+    },
+    /// Whether this head's book has a link in these rounds, which are saved. Each must be read.
+    Rounds {
+        book: Address,
+        first: u64,
+        last: u64,
     },
     /// What the address spent from the snapshot `first` on. Unless the engine `can_check` that
     /// nothing is left out, that takes the firm's own member, or every round after `since`.
@@ -145,10 +182,17 @@ pub enum Event {
     /// That connection is gone, so a transfer with no answer is not stuck.
     Disconnected,
     Status(HeadStatus),
+    PayoutNews(PayoutNews),
     /// Each `saved` is proven, with its snapshot.
     Answers(Vec<(u64, Answer)>),
     Record(Address, Proven),
     Links(Links),
+    /// No link up to the last of those rounds is in a header later than `until_ms`, which is None if
+    /// they are gone.
+    Rounds {
+        has_link: bool,
+        until_ms: Option<u64>,
+    },
     Spends(Spends),
     /// The question was about another head, and nothing at hand has its history.
     Unreadable,
@@ -189,6 +233,8 @@ pub struct Links {
     /// Every member says that the next link is gone, and `links` starts with the first that is kept.
     /// No link between is in a header later than this.
     pub gone_until_ms: Option<u64>,
+    /// With that, if the member may have left out some that it keeps: its first round, and that one's time.
+    pub kept_from: Option<(u64, u64)>,
     pub links: Vec<SavedLink>,
     /// The book's record from behind the read barrier, if `links` goes up to its `last`.
     pub end: Option<Proven>,
@@ -237,14 +283,22 @@ pub struct Unsigned {
     /// Its answers carry this.
     pub tag: u64,
     pub id: TransferId,
-    pub body: Arc<Body>,
-    pub(crate) keys: [Option<Arc<SecretKey>>; 2],
+    /// Its body.
+    pub(crate) encoded: Bytes,
+    pub(crate) keys: crate::flights::Keys,
 }
 
 impl Unsigned {
+    pub fn body(&self) -> Body {
+        decode(&self.encoded).expect("the engine has encoded it")
+    }
+
+    fn witnesses(&self) -> Vec<Witness> {
+        self.keys.iter().flatten().map(|key| Witness::new(key, self.id)).collect()
+    }
+
     pub fn signed(&self) -> Transfer {
-        let witnesses = self.keys.iter().flatten().map(|key| Witness::new(key, self.id)).collect();
-        Transfer { body: Body::clone(&self.body), witnesses }
+        Transfer { body: self.body(), witnesses: self.witnesses() }
     }
 
     /// Whose witnesses it gets.
@@ -253,12 +307,17 @@ impl Unsigned {
     }
 
     pub fn signed_bytes(&self) -> Bytes {
-        encode(&self.signed()).into()
+        let witnesses = self.witnesses();
+        let mut bytes = Vec::with_capacity(self.encoded.len() + encoded_len(&witnesses));
+        bytes.extend_from_slice(&self.encoded);
+        witnesses.serialize(&mut bytes).expect("a list grows");
+        bytes.into()
     }
 
     /// Whether it is a link that pays an order.
     pub fn is_payment(&self) -> bool {
-        self.body.link().is_some_and(|it| !it.note.is_empty()) && !self.body.outputs.is_empty()
+        let body = self.body();
+        body.link().is_some_and(|it| !it.note.is_empty()) && !body.outputs.is_empty()
     }
 }
 
@@ -278,6 +337,8 @@ pub struct Effects {
     /// The outcomes of [`crate::Engine::request_whole`].
     pub batches: Vec<(u64, Result<Vec<Reply>, Refusal>)>,
     pub notices: Vec<Notice>,
+    /// There is more to sign. Give it what has come meanwhile, and poll again at once.
+    pub is_cut_short: bool,
 }
 
 /// What an operator should hear of.

@@ -1,10 +1,9 @@
 //! What a member says that a pocket has, and which offers are open.
 
-use std::collections::BTreeSet;
-
 use headwater_format::{EntryId, Offered};
 
 use crate::Teller;
+use crate::small_set::SmallSet;
 
 /// They are ordered by amount.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +15,7 @@ pub struct Coin {
 /// The shell sorts these, because there may be millions and the engine must not pause.
 #[derive(Debug, Clone, Default)]
 pub struct Coins {
-    sorted: BTreeSet<Coin>,
+    sorted: SmallSet<Coin>,
     worth: u128,
 }
 
@@ -32,7 +31,7 @@ pub struct Wanted {
     pub passed_over: Vec<usize>,
 }
 
-/// A pocket's oldest entries, from behind the read barrier.
+/// A pocket's oldest entries. One that is decisive is from behind the read barrier.
 #[derive(Debug, Clone, Default)]
 pub struct Listing {
     pub coins: Coins,
@@ -48,12 +47,19 @@ pub struct OffersSaid {
     pub open: Vec<Offered>,
 }
 
+impl Coin {
+    /// It comes before all others of that amount.
+    pub(crate) fn least(amount: u64) -> Self {
+        Self { amount, id: EntryId([0; 32]) }
+    }
+}
+
 impl Coins {
     pub fn worth(&self) -> u128 {
         self.worth
     }
 
-    pub(crate) fn sorted(&self) -> &BTreeSet<Coin> {
+    pub(crate) fn sorted(&self) -> &SmallSet<Coin> {
         &self.sorted
     }
 
@@ -73,7 +79,7 @@ impl Coins {
 
 impl FromIterator<Coin> for Coins {
     fn from_iter<I: IntoIterator<Item = Coin>>(coins: I) -> Self {
-        let sorted: BTreeSet<_> = coins.into_iter().filter(|it| it.amount > 0).collect();
+        let sorted: SmallSet<_> = coins.into_iter().filter(|it| it.amount > 0).collect();
         Self { worth: sorted.iter().map(|it| u128::from(it.amount)).sum(), sorted }
     }
 }

@@ -16,7 +16,7 @@ use crate::{Fact, IdHash, Scope, Source, Vouches, short_hash};
 const MAX_VOUCHES: usize = 64;
 /// Past this many, a thief's ending may count from a later adoption than its first.
 const MAX_INTAKES: usize = 1024;
-/// Bounds each kind. A book with so many readers may have more.
+/// Bounds what a thief could have a wallet keep.
 pub(crate) const MAX_FACTS: usize = 2048;
 
 /// Reads a list that rows of release 0.8.0 end without.
@@ -58,14 +58,18 @@ pub(crate) struct Memory {
     pub breaks: Vec<Break>,
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub slots: Slots,
-    /// The facts in this head's books. Each about a former address is with the book that has it.
+    /// Release 0.9.0 kept the facts about readers here.
     #[borsh(deserialize_with = "empty_at_the_end")]
-    pub readers: BTreeSet<Fact>,
+    pub _readers: BTreeSet<Fact>,
+    /// The facts about former addresses in this head's books, each with the book that has it.
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub earlier_formers: BTreeSet<(Fact, Address)>,
     /// It [had ended](Self::has_ended), and then more history turned up.
     #[borsh(deserialize_with = "empty_at_the_end")]
     pub had_ended: bool,
+    /// The latest [`crate::PayoutNews::not_final_ms`].
+    #[borsh(deserialize_with = "empty_at_the_end")]
+    pub not_final_ms: u64,
 }
 
 /// Links of a book in this head are gone, between these two snapshots.
@@ -196,6 +200,18 @@ impl Progress {
         Self { spot, ..Self::default() }
     }
 
+    pub fn move_to(&mut self, position: Position) {
+        (self.position, self.is_covered) = (position, false);
+        self.through = self.through.max(position.snapshot.saturating_sub(1));
+    }
+
+    /// For the book's next link.
+    pub fn pass(&mut self, position: Position) -> Spot {
+        self.move_to(position);
+        self.spot = self.spot.next(position.snapshot);
+        self.spot
+    }
+
     pub fn note_vouches(&mut self, link: TransferId, vouches: Vouches) {
         if !self.vouches.contains(&(link, vouches)) {
             self.vouches.push((link, vouches));
@@ -225,7 +241,7 @@ impl Progress {
         self.intakes.iter().map(|(by, it)| (*by, *it)).chain(self.earlier_intakes.iter().copied())
     }
 
-    fn is_all_in(&self, intake: &Intake) -> bool {
+    pub fn is_all_in(&self, intake: &Intake) -> bool {
         self.spot.snapshot <= intake.through
             && intake.last.is_none_or(|it| it == self.position.last)
     }
@@ -248,7 +264,9 @@ impl Sources {
     }
 
     pub fn edit(&mut self, source: Source) -> &mut Progress {
-        self.changed.insert(source);
+        if self.changed.last() != Some(&source) {
+            self.changed.insert(source);
+        }
         self.all.entry(source).or_insert_with(|| Progress::new(source))
     }
 

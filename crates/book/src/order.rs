@@ -34,19 +34,10 @@ pub enum Kind {
 }
 
 /// One address's money in one asset.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Pocket {
     pub address: Address,
     pub asset: Asset,
-}
-
-/// A payment looks its pocket up many times, and a few bytes of a key tell a wallet's accounts apart.
-impl std::hash::Hash for Pocket {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        let Address { owner, account, number } = &self.address;
-        let [a, b, c, d, ..] = account.as_ref().unwrap_or(owner).0;
-        (u32::from_le_bytes([a, b, c, d]), number, self.asset).hash(state);
-    }
 }
 
 impl Pocket {
@@ -177,6 +168,9 @@ impl Order {
     }
 
     pub fn outputs(&self) -> Vec<Output> {
+        if self.takes.is_none() {
+            return vec![self.output.clone()];
+        }
         let second = self.takes.as_ref().map(|it| it.money()).and_then(|money| match self.kind() {
             Kind::Accept => Some(Entry { address: self.from, ..money }),
             Kind::Capture => {

@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{BatchId, Task, old};
 
 const MAGIC: &[u8] = b"\xffhw-orders";
+/// In a frame's version: its body is compressed. Orders repeat their keys, and so shrink to a quarter.
+const COMPRESSED: u8 = 0x80;
 /// A file may end in this, as room for more commits. It is not zero, which damage often leaves.
 pub const PADDING: u8 = 0xa5;
 
@@ -57,8 +59,10 @@ impl Item for Task {
 
 /// Commits are numbered from 0. A later task for an id replaces an earlier one.
 pub fn commit<T: Item>(head: HeadId, number: u64, tasks: &[T]) -> Vec<u8> {
-    let body = encode(&(head, number, tasks));
-    [MAGIC, &encode(&(T::VERSION, xxh3_64(&body), body.len() as u64)), &body].concat().repeat(2)
+    let body = lz4_flex::compress_prepend_size(&encode(&(head, number, tasks)));
+    [MAGIC, &encode(&(T::VERSION | COMPRESSED, xxh3_64(&body), body.len() as u64)), &body]
+        .concat()
+        .repeat(2)
 }
 
 #[derive(Debug)]
@@ -117,6 +121,13 @@ fn frame<T: Item>(bytes: &[u8]) -> Option<(Commit<T>, &[u8])> {
     let commit = match version {
         _ if xxh3_64(body) != checksum => None,
         _ if version == T::VERSION => decode(body).ok(),
+        _ if version == T::VERSION | COMPRESSED => {
+            // A flipped version must not have some other bytes taken for a length.
+            let (size, _) = lz4_flex::block::uncompressed_size(body).ok()?;
+            let plain =
+                (size <= 256 * body.len()).then(|| lz4_flex::decompress_size_prepended(body))?;
+            decode(&plain.ok()?).ok()
+        }
         _ => T::of_older_version(version, body),
     };
     Some((commit?, rest))
@@ -184,9 +195,11 @@ mod tests {
         let (task, head) = (three_commits().0.remove(0), HeadId([1; 32]));
         let old = (task.key, &task.id, &task.order, task.created_at_ms, task.verdict);
         let rest = (task.valid_until, task.is_funded, task.is_bulk);
-        for (version, body) in
-            [(1, encode(&(head, 0u64, vec![old]))), (2, encode(&(head, 0u64, vec![(old, rest)])))]
-        {
+        for (version, body) in [
+            (1, encode(&(head, 0u64, vec![old]))),
+            (2, encode(&(head, 0u64, vec![(old, rest)]))),
+            (3, encode(&(head, 0u64, vec![&task]))),
+        ] {
             let start = encode(&(xxh3_64(&body), body.len() as u64));
             let found =
                 read(&[&b"\xffhw-orders"[..], &[version], &start, &body].concat().repeat(2));

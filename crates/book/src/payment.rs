@@ -44,6 +44,8 @@ pub enum Unpaid {
     OfferGone,
     /// That offer has other terms than the order says.
     OtherTerms,
+    /// A stay has paid out the member that it would pay.
+    PayeeLeft,
 }
 
 /// An id that the wallet has taken, and the book does not show yet.
@@ -214,6 +216,10 @@ impl Record {
 
     pub(crate) fn is_older_than(&self, other: &Self) -> bool {
         if self.head == other.head { self.snapshot < other.snapshot } else { other.head.is_none() }
+    }
+
+    pub(crate) fn is_link(&self) -> bool {
+        matches!(self.origin, Origin::Link { .. })
     }
 
     pub(crate) fn is_timely_memo(&self) -> bool {

@@ -3,19 +3,23 @@
 //! It rests on a member's word. That is safe only because links alone spend it: the head refuses a
 //! link with an entry that is not at its `from`, although the same key could spend that entry.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Body, EntryId, Output, TransferId};
 use headwater_mutants::mutant;
+use smallvec::SmallVec;
 
 use crate::blame::{Blames, TURNS_OF_A_LIAR, Teller};
+use crate::prefetch::prefetch;
+use crate::small_set::SmallSet;
 use crate::{Coin, Coins, IdHash, Listing, Pocket, Task, Wanted};
 
 /// A link's tip is an input too.
 const MAX_COINS: usize = MAX_INPUTS - 1;
 /// With so many entries on their way, merges wait, so that they hold up no other pocket for long.
 const MAX_MOVING: usize = 65_536;
+const KEPT_ROOM: usize = 8;
 
 #[derive(Default)]
 pub struct Purse {
@@ -47,7 +51,7 @@ pub struct Purse {
     /// Since a transfer was last saved.
     pub blames: Blames,
     /// Orders that wait for their turn, by arrival.
-    pub queue: BTreeMap<u64, IdHash>,
+    pub queue: SmallSet<(u64, IdHash)>,
     pub is_in_turn: bool,
     pub is_in_line_for_listing: bool,
     pub pending: usize,
@@ -58,6 +62,19 @@ pub struct Purse {
     pub ending: u128,
     /// The part of `promised` that is for whole batches.
     pub batched: u128,
+}
+
+/// All there is to know of a purse that is idle, was listed whole, and has at most one entry, as a
+/// split leaves it.
+pub struct Resting {
+    /// Of no amount if there is none.
+    coin: Coin,
+    is_made: bool,
+    fresh: u64,
+    decided: u64,
+    /// The teller's member and nodes, whether it is the firm's own and in use, and the connection.
+    teller: (u8, u8, bool, bool),
+    connection: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +141,53 @@ impl Purse {
         self.pending == 0 && self.moving.is_empty() && self.asked.is_none() && !is_in_line
     }
 
+    pub fn resting(&self) -> Option<Resting> {
+        let is_known = !self.needs_listing() && self.unlisted == Some(0) && self.entries() <= 1;
+        if !(self.is_idle() && is_known && self.blames.is_empty() && self.also_needed == 0) {
+            return None;
+        }
+        assert!(self.risks.is_empty() && self.owed == 0, "an idle purse owes and risks nothing");
+        let (Teller { member, is_own, is_in_use, nodes }, connection) = self.teller;
+        Some(Resting {
+            coin: self.coins.sorted().iter().next().unwrap_or(Coin::least(0)),
+            is_made: self.made.worth() > 0,
+            fresh: self.fresh,
+            decided: self.decided,
+            teller: (member.try_into().ok()?, nodes.try_into().ok()?, is_own, is_in_use),
+            // One that has wrapped only keeps the teller from being blamed for this listing.
+            connection: connection as u16,
+        })
+    }
+
+    /// It must be new, or cleared.
+    pub fn wake(&mut self, resting: &Resting) {
+        let Resting { coin, is_made, fresh, decided, teller, connection } = *resting;
+        let (member, nodes, is_own, is_in_use) =
+            (teller.0.into(), teller.1.into(), teller.2, teller.3);
+        self.teller = (Teller { member, is_own, is_in_use, nodes }, connection.into());
+        (self.is_listed, self.unlisted, self.fresh, self.decided) = (true, Some(0), fresh, decided);
+        if coin.amount > 0 {
+            self.coins.insert(coin);
+            if is_made {
+                self.made.insert(coin);
+            }
+        }
+    }
+
+    /// Makes an idle one as new, but for the room that it has for a payment's entries.
+    pub fn clear(&mut self) {
+        let Self { mut moving, mut risks, .. } = std::mem::take(self);
+        moving.shrink_to(KEPT_ROOM);
+        risks.shrink_to(KEPT_ROOM);
+        (self.moving, self.risks) = (moving, risks);
+    }
+
+    /// Its entries that are on their way.
+    pub fn warm(&self) {
+        self.moving.iter().take(KEPT_ROOM).for_each(prefetch);
+        self.risks.front().into_iter().for_each(prefetch);
+    }
+
     pub fn needs_listing(&self) -> bool {
         !self.is_listed || self.wanted > self.fresh
     }
@@ -155,7 +219,8 @@ impl Purse {
                     false => _ = coins.remove(coin),
                 }
             }
-            self.made = self.made.sorted().intersection(coins.sorted()).copied().collect();
+            self.made =
+                self.made.sorted().iter().filter(|it| coins.sorted().contains(it)).collect();
             (self.coins, self.has_more) = (coins, unlisted > 0);
             self.unlisted = (unlisted == 0 || self.moving.is_empty()).then_some(unlisted);
             (self.is_listed, self.fresh) = (true, self.fresh.max(number));
@@ -173,18 +238,20 @@ impl Purse {
     }
 
     pub fn exactly(&self, amount: u64) -> Option<Coin> {
-        let found = self.coins.sorted().range(Coin { amount, id: EntryId([0; 32]) }..).next();
-        found.copied().filter(|it| it.amount == amount)
+        self.coins.sorted().first_from(Coin::least(amount)).filter(|it| it.amount == amount)
     }
 
     /// As many as one transfer can spend, so that paying also merges.
-    pub fn largest(&self) -> Vec<Coin> {
+    pub fn largest(&self) -> SmallVec<[Coin; 2]> {
+        if let (Some(only), 1) = (self.coins.sorted().iter().next(), self.entries()) {
+            return SmallVec::from_slice(&[only]);
+        }
         let mut sum = Some(0u64);
         let fits = |coin: &Coin| {
             sum = sum.and_then(|it| it.checked_add(coin.amount));
             sum.is_some()
         };
-        self.coins.sorted().iter().rev().copied().take(MAX_COINS).take_while(fits).collect()
+        self.coins.sorted().iter().rev().take(MAX_COINS).take_while(fits).collect()
     }
 
     /// Returns how many of its entries the transfer spends or makes.
@@ -209,6 +276,11 @@ impl Purse {
             self.moving.push_back(coin);
         }
         self.moving.len() - before
+    }
+
+    /// Those that the last transfer has made, if it has made so many, in the order of its outputs.
+    pub fn last_made(&self, count: usize) -> impl Iterator<Item = Coin> {
+        self.moving.range(self.moving.len() - count..).copied()
     }
 
     /// Its oldest transfer is saved, for which [`Self::launch`] gave this count.

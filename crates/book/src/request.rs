@@ -25,6 +25,8 @@ pub struct Request {
     pub arrived_ms: Option<u64>,
     /// It takes no id, whatever its action, and its date and order count for no other request.
     pub only_asks: bool,
+    /// It has come in no batch, so somebody may be waiting for just this. It goes ahead of a backlog.
+    pub is_lone: bool,
 }
 
 impl Request {
@@ -39,6 +41,7 @@ impl Request {
             senders: Vec::new(),
             arrived_ms: None,
             only_asks: false,
+            is_lone: false,
         }
     }
 
@@ -187,6 +190,8 @@ pub enum Bar {
     /// Only for a command: this address's memos show a service, which may have other accounts.
     /// It names the memo if that came after a sweep away, and so may be a thief's.
     Served(Address, Option<TransferId>),
+    /// A stay has paid out the book's owner, who was no member. Another wallet may go on with the book.
+    GoneOn,
 }
 
 /// None of these ends an id.
@@ -201,11 +206,18 @@ pub enum Refusal {
     Barred(Bar),
     /// See [`crate::HeadStatus::needs_ledger`].
     NeedsLedger,
+    /// The main ledger has paid the firm out, and no member has shown that as final. An order that was
+    /// taken now might never end.
+    Settling,
     /// See [`crate::Spends::is_far_behind`].
     LongRead,
     /// The id may have ended in history that is gone, which reaches up to this time.
     HistoryGone {
         until_ms: u64,
+    },
+    /// The id has ended, and nothing tells the firm's ending from a thief's. These transfers have paid under it.
+    Rivals {
+        payments: Vec<TransferId>,
     },
     /// The head has settled without the id, and the next head could not know that it had failed here.
     Settled,

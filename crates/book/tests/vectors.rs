@@ -29,6 +29,7 @@ fn vectors() -> Value {
         (Unpaid::Settled, "head_settled"),
         (Unpaid::OfferGone, "offer_gone"),
         (Unpaid::OtherTerms, "other_terms"),
+        (Unpaid::PayeeLeft, "payee_left"),
     ] {
         notes.push(case(Note::Unpaid(key, why), json!({ "unpaid": { "id": id, "why": name } })));
     }
@@ -52,7 +53,7 @@ fn vectors() -> Value {
 
     let paid = Note::Paid(key).bytes();
     let unreadable =
-        [&paid[..16], &[&paid[..], &[0]].concat(), &[&[1], &key.0[..], &[7]].concat(), &[5]].map(
+        [&paid[..16], &[&paid[..], &[0]].concat(), &[&[1], &key.0[..], &[8]].concat(), &[5]].map(
             |bytes| {
                 assert_eq!(Note::read(bytes), None);
                 hex::encode(bytes)

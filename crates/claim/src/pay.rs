@@ -1,13 +1,9 @@
 //! Offering pages to the ledger until they are paid, by anyone, and that is final.
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{
-    BlockRef, HeadView, List, Manifest, Operation, Page, Phase, SecretKey, Transfer,
-};
+use headwater_format::{BlockRef, HeadView, List, Manifest, Operation, Page, SecretKey, Transfer};
 use headwater_guard::{Guard, Knowledge, pay_for};
 use headwater_ledger_net::{Offers, Views};
-
-use crate::Pages;
 
 const NOT_FINAL: &str = "the head's settlement is not final yet";
 
@@ -19,14 +15,14 @@ pub async fn pay_page(
     max_fee: u64,
 ) -> Result<()> {
     let view = views.look().await?;
-    let header = &view.final_certificate().context(NOT_FINAL)?.header;
+    let (header, on_ledger) = view.final_header().zip(view.head.as_ref()).context(NOT_FINAL)?;
     ensure!(
         page.belongs_to(&header.other_owners),
         "the page is not of the final snapshot: ask another member"
     );
-    let (head, least, mut fee) = (header.head, view.min_fee, 0);
+    let (head, least, mut fee) = (on_ledger.life(), view.min_fee, 0);
     ensure!(max_fee >= least, "the main ledger's least fee is {least}: raise --max-fee");
-    let is_paid = |view: &HeadView| matches!(view.phase(), Some(Phase::Settled { paid_pages, .. }) if paid_pages.contains(&page.index));
+    let is_paid = |view: &HeadView| view.has_paid_page(page.index);
     let offers = |view: &HeadView| {
         fee = view.min_fee.max(view.crowded_out_fee).saturating_add(1).clamp(fee, max_fee);
         let fanout = Operation::Fanout { head, page: page.clone() };
@@ -41,27 +37,19 @@ pub async fn pay_page(
 pub async fn pay_all(
     views: &mut Views,
     manifest: &Manifest,
-    pages: &Pages,
+    page: &dyn Fn(u64) -> Option<Page>,
     payer: &SecretKey,
     mut at_tip: impl FnMut(u64),
 ) -> Result<()> {
     let view = views.look().await?;
-    let count = view.final_certificate().context(NOT_FINAL)?.header.other_owners.page_count();
-    let unpaid = |view: &HeadView| match view.phase() {
-        Some(Phase::Settled { paid_pages, .. }) => count - paid_pages.len() as u64,
-        _ => count,
-    };
+    let last = view.final_header().context(NOT_FINAL)?.clone();
+    let unpaid = |view: &HeadView| view.pages_unpaid(&last);
     let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
     let offers = |view: &HeadView| {
         at_tip(unpaid(view));
-        let offers = guard.payout_offers(
-            view,
-            &Knowledge {
-                page: &|index| pages.page(index),
-                ..Knowledge::of_certificate(None, false)
-            },
-        );
-        ensure!(!offers.is_empty(), lacks_money(view.min_fee));
+        let offers = guard
+            .payout_offers(view, &Knowledge { page, ..Knowledge::of_certificate(None, false) });
+        ensure!(!offers.is_empty(), lacks_free_money(view));
         Ok(offers)
     };
     offer_until_final(views, view, |view| unpaid(view) == 0, offers).await
@@ -101,15 +89,11 @@ pub async fn pay_lists(
         erased_at = None;
         let offers = guard
             .payout_offers(view, &Knowledge { list, ..Knowledge::of_certificate(None, false) });
-        let kept = match view.final_certificate() {
-            Some(_) => "",
-            None => ". Until the head has settled, its last two dispute fees are kept for an exit",
-        };
-        ensure!(!offers.is_empty(), "{}{kept}", lacks_money(view.min_fee));
+        ensure!(!offers.is_empty(), lacks_free_money(view));
         Ok(offers)
     };
     // A list that no longer waits at the tip may still come back in a rollback.
-    let status = views.client().head(manifest.head_id()).await?;
+    let status = views.client().newest_life(manifest.head_id()).await?;
     let not_final = status.context("the main ledger has no such head")?.final_unpaid_lists;
     if !known.is_empty() || not_final.iter().any(|it| !rest.contains(it)) {
         offer_until_final(views, view, is_paid, offers).await?;
@@ -119,6 +103,14 @@ pub async fn pay_lists(
 
 fn lacks_money(fee: u64) -> String {
     format!("the key needs {fee} on the main ledger for each fee: fund it, and run this again")
+}
+
+fn lacks_free_money(view: &HeadView) -> String {
+    let kept = match view.final_certificate() {
+        Some(_) => "",
+        None => ". Until the head has settled, its last two dispute fees are kept for an exit",
+    };
+    lacks_money(view.min_fee) + kept
 }
 
 async fn offer_until_final(

@@ -233,8 +233,25 @@ impl Client {
         account: &Address,
         subs: &[u32],
     ) -> Result<headwater_api::SubEntries, Error> {
+        self.list_subs(account, SubEntriesQuery { subs: subs.into(), last_saved: false }).await
+    }
+
+    /// The same with no barrier. They are saved, but the head may have spent some, or made more.
+    pub async fn saved_sub_entries(
+        &self,
+        account: &Address,
+        subs: &[u32],
+    ) -> Result<headwater_api::SubEntries, Error> {
+        self.list_subs(account, SubEntriesQuery { subs: subs.into(), last_saved: true }).await
+    }
+
+    async fn list_subs(
+        &self,
+        account: &Address,
+        query: SubEntriesQuery,
+    ) -> Result<headwater_api::SubEntries, Error> {
         let request = self.get_in_asset(&format!("/v1/addresses/{account}/sub-accounts/entries"));
-        self.json(request.query(&headwater_api::SubEntriesQuery { subs: subs.into() })).await
+        self.json(request.query(&query)).await
     }
 
     /// The open offers that the address has made or can take, in every asset.
@@ -457,6 +474,11 @@ impl Client {
         let (confirm, least_snapshot) = (Some(head), Some(least_snapshot));
         let order = headwater_api::CloseOrder { confirm, least_snapshot };
         self.final_order(self.post("/v1/head/close").json(&order)).await
+    }
+
+    /// Closes the head, and has the member go on in it with these others.
+    pub async fn stay(&self, request: &headwater_api::StayRequest) -> Result<Accepted, Error> {
+        self.order(self.post("/v1/head/stay").json(request)).await
     }
 
     /// Proposes to end the head with no window. `head` confirms it.

@@ -1,6 +1,6 @@
 //! Proof of a final answer. A member can save a transfer and call it rejected, or the reverse.
 
-use headwater_api::{Condition, SavedRound, SnapshotsQuery, Status, explain};
+use headwater_api::{SavedRound, SnapshotsQuery, Status, explain};
 use headwater_format::{
     Answer, BadCertificate, BadReceipt, Body, Certificate, Hash, Header, Invalid, Rejection,
     Transfer, TransferId, Venue, check_shape, decode,
@@ -80,7 +80,7 @@ impl Client {
         let (first, last) = (body.valid_from.unwrap_or(0), body.valid_until.unwrap_or(u64::MAX));
         let settled = self.trust.settled.as_ref().filter(|it| Some(it.head) == self.head);
         if settled.is_none() && status.snapshot_height <= last {
-            let has_ended = status.condition == Condition::Settled;
+            let has_ended = status.condition.has_ended();
             let advice = if has_ended { "Give the client the `settled` header" } else { CANCEL };
             return Err(lack(format!("the transfer has not expired. {advice}")));
         }

@@ -22,19 +22,24 @@ impl ShownManifest {
         self.0.edition()
     }
 
+    /// Whether it has no later edition than `known`, and no life that this lacks.
+    pub fn is_within(&self, known: &Manifest) -> bool {
+        self.edition() <= known.edition() && self.0.stays().all(|(it, _)| known.includes(it))
+    }
+
     /// The head's id vouches for it.
     pub fn first(&self) -> Manifest {
         self.0.first().clone()
     }
 
     /// The newest edition to which `certificates` lead from `trusted`. Each step takes a header that
-    /// names the later manifest, signed by every head key of the earlier one.
+    /// names the later manifest, signed by every head key of the earlier one. None leads past a stay.
     pub fn proven_by<'a>(
         &self,
         trusted: &Manifest,
         certificates: impl IntoIterator<Item = &'a Certificate>,
     ) -> Manifest {
-        let (shown, mut proven) = (&self.0, trusted.edition());
+        let (shown, mut proven) = (&self.0.within_life_of(trusted), trusted.edition());
         if !shown.includes(trusted) {
             return trusted.clone();
         }
@@ -50,6 +55,14 @@ impl ShownManifest {
             }
         }
         shown.through(proven)
+    }
+
+    /// For the firm's own member, which enters only a life that its firm has agreed to: the first
+    /// manifest of its newest, if that is later than `trusted`.
+    pub fn life_on_its_word(self, trusted: &Manifest) -> Manifest {
+        let first = self.0.stays().next_back().map_or(0, |(it, _)| it.edition());
+        let is_later = first > trusted.edition() && self.0.includes(trusted);
+        if is_later { self.0.through(first) } else { trusted.clone() }
     }
 
     /// For a reader that nothing ties to a head, or that believes the rest of the member's answer too.

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use headwater_api::{ErrorBody, Follow, RetryAfter, ServerFrame, StreamQuery, submit_frames};
-use headwater_format::decode;
+use headwater_api::{
+    ErrorBody, Follow, Proof, RetryAfter, ServerFrame, StreamQuery, submit_frames,
+};
+use headwater_format::{HeldRounds, decode};
 use headwater_http::retry::advised;
 use headwater_http::websocket::{Message, Socket};
 use reqwest::Method;
@@ -18,18 +20,34 @@ pub struct StreamSender(SplitSink<Socket, Message>, Trust);
 pub struct StreamReceiver {
     frames: SplitStream<Socket>,
     /// For the frame to come, and for the one that was returned last.
-    next_advice: Option<RetryAfter>,
+    coming: Preface,
+    last: Preface,
+}
+
+/// What a member sends ahead of a frame of answers.
+#[derive(Default)]
+struct Preface {
     advice: Option<RetryAfter>,
+    proof: Option<Proof>,
 }
 
 impl Client {
     /// Opens a WebSocket. Keep receiving while sending: the server stops reading from a client
     /// that does not take its answers.
     pub async fn stream(&self) -> Result<(StreamSender, StreamReceiver), Error> {
-        let request =
-            self.request(Method::GET, "/v1/stream").query(&StreamQuery { retry_after: true });
+        self.open_stream(false).await
+    }
+
+    /// The same, for one who calls [`StreamReceiver::take_proof`].
+    pub async fn stream_with_proofs(&self) -> Result<(StreamSender, StreamReceiver), Error> {
+        self.open_stream(true).await
+    }
+
+    async fn open_stream(&self, proofs: bool) -> Result<(StreamSender, StreamReceiver), Error> {
+        let query = StreamQuery { retry_after: true, proofs };
+        let request = self.request(Method::GET, "/v1/stream").query(&query);
         let (sink, frames) = self.nodes.open_socket(request).await?.split();
-        let receiver = StreamReceiver { frames, next_advice: None, advice: None };
+        let receiver = StreamReceiver { frames, coming: <_>::default(), last: <_>::default() };
         Ok((StreamSender(sink, self.trust.clone()), receiver))
     }
 }
@@ -55,7 +73,12 @@ impl StreamReceiver {
     /// How long to wait before resending what the last frame refused, if the member has said.
     /// The jitter is drawn anew for each call.
     pub fn retry_after(&self) -> Option<Duration> {
-        self.advice.map(|advice| advised(advice.ms))
+        self.last.advice.map(|advice| advised(advice.ms))
+    }
+
+    /// What the member has sent to show the last frame's `saved` answers. It is not checked yet.
+    pub fn take_proof(&mut self) -> Option<HeldRounds> {
+        self.last.proof.take().map(|proof| proof.0)
     }
 
     /// Cancel-safe. After an [`Error::Api`] the connection still carries transfers and answers;
@@ -64,9 +87,12 @@ impl StreamReceiver {
         loop {
             match self.frames.next().await.transpose().map_err(broken)? {
                 Some(Message::Binary(frame)) => {
-                    self.advice = self.next_advice;
-                    self.next_advice = RetryAfter::from_frame(&frame);
-                    if self.next_advice.is_none() {
+                    if let Some(advice) = RetryAfter::from_frame(&frame) {
+                        self.coming.advice = Some(advice);
+                    } else if let Some(proof) = Proof::from_frame(&frame) {
+                        self.coming.proof = Some(proof);
+                    } else {
+                        self.last = std::mem::take(&mut self.coming);
                         return decode(&frame).map_err(bad_reply);
                     }
                 }

@@ -75,7 +75,7 @@ impl Client {
         changed
     }
 
-    /// Verifies under the known manifest, or under a later one that has all its head keys.
+    /// Verifies under the known manifest, or under a later one of that life that has all its head keys.
     pub(crate) async fn check<T>(
         &self,
         verify: impl Fn(&Manifest) -> Result<T, BadReceipt>,
@@ -85,7 +85,7 @@ impl Client {
             Err(flaw @ (BadReceipt::LaterManifest | BadReceipt::Holds)) => flaw,
             verdict => return Ok(verdict),
         };
-        let shown = self.newest_manifest().await?.on_its_word();
+        let shown = self.newest_manifest().await?.on_its_word().within_life_of(known);
         let later = (known.edition() + 1..=shown.edition()).map(|it| shown.through(it));
         let mut sound = later.filter(|it| it.includes(known) && it.speaks_for(known));
         Ok(sound.find_map(|it| verify(&it).ok()).ok_or(flaw))

@@ -12,6 +12,7 @@ mod plan;
 mod ports;
 mod process;
 mod spec;
+mod stays;
 
 pub use devnet::{Devnet, wait_for};
 pub use machine::*;

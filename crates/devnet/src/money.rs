@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::wallet::Wallet;
+use headwater_client::wallet::{Wallet, WalletError};
 use headwater_format::{
     Address, Answer, Asset, Body, Certificate, Deposit, Entry, HeadAddress, Operation, Output,
     Transfer, TransferId, ViewQuery, encode,
@@ -15,6 +15,7 @@ use crate::{Devnet, MemberId, wait_for};
 
 const DEPOSIT_DEADLINE_BLOCKS: u64 = 1000;
 const PAYMENT_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl Devnet {
     /// Where the member's funds key is paid, in its head and on the main ledger.
@@ -55,7 +56,8 @@ impl Devnet {
         let mut inputs = self.ledger_admin()?.faucet(&all).await?.into_iter();
         let mut expected = std::collections::BTreeMap::new();
         for (id, entry) in deposits {
-            let before = self.balance_in(id, entry.asset).await?;
+            let before =
+                wait_for(Some(self.member(id)), || self.balance_in(id, entry.asset)).await?;
             *expected.entry((id, entry.asset)).or_insert(before) += entry.amount;
             let (head, address) = (self.plan().manifests[id.head].head_id(), self.address(id));
             let inputs = inputs.by_ref().take(grants(entry).len()).collect();
@@ -82,7 +84,16 @@ impl Devnet {
         let wallet =
             Wallet::new(self.client(from)?.in_asset(output.asset), key, self.address(from))?
                 .at_own_member(true);
-        Ok(wallet.prepare_with_change(vec![output], Instant::now() + PAYMENT_PATIENCE).await?)
+        let deadline = Instant::now() + PAYMENT_PATIENCE;
+        loop {
+            match wallet.prepare_with_change(vec![output.clone()], deadline).await {
+                // A read fails after a few seconds of a stall, which a busy machine can cause.
+                Err(WalletError::Client(it)) if it.is_transient() && Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                prepared => return Ok(prepared?),
+            }
+        }
     }
 
     /// Sends a transfer to a member until it is saved, and returns its snapshot.

@@ -7,13 +7,14 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{self as system, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 
 const PARENT_VARIABLE: &str = "HEADWATER_PARENT_PID";
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const STUCK_PAUSE: Duration = Duration::from_millis(250);
 const LOG_TAIL_LINES: usize = 15;
 
 /// Call first in `main`. If a [`Process`] started this program, it now dies when its parent does.
@@ -120,11 +121,10 @@ impl Process {
         if let Some(child) = self.child().as_mut()
             && matches!(child.try_wait(), Ok(None))
         {
-            let _ = system::kill_process(Pid::from_child(child), signal);
-            // Its other threads go on until the one that takes the signal has had a turn.
+            let pid = Pid::from_child(child);
+            let _ = system::kill_process(pid, signal);
             if signal == Signal::STOP {
-                let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-                let _ = system::waitid(WaitId::Pid(Pid::from_child(child)), until);
+                wait_until_stopped(pid);
             }
         }
     }
@@ -178,6 +178,23 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+/// Threads go on until the one that takes the signal has had a turn.
+fn wait_until_stopped(pid: Pid) {
+    let look = WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+    let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | look;
+    let mut began = Instant::now();
+    while matches!(system::waitid(WaitId::Pid(pid), until), Ok(None)) {
+        // A thread that ends waits for its io_uring workers. It cannot stop or end if they have stopped.
+        if began.elapsed() > STUCK_PAUSE {
+            let _ = system::kill_process(pid, Signal::CONT);
+            began = Instant::now();
+        }
+        std::thread::sleep(Duration::from_micros(100));
+        // If an `exec` ends the thread that took the signal, the signal is lost.
+        let _ = system::kill_process(pid, Signal::STOP);
     }
 }
 

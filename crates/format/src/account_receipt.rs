@@ -42,7 +42,7 @@ impl AccountReceipt {
         address: &Address,
         settled: Option<&Header>,
     ) -> Result<(u64, Option<Account>), BadReceipt> {
-        let ends = self.snapshot.ends(manifest)?;
+        let ends = self.snapshot.ends_within(manifest, settled)?;
         let record = self.account.verify(self.snapshot.header(), address)?;
         let number =
             require_saved(manifest, &self.snapshot, ends, &self.later, &self.holds, settled)?;

@@ -52,6 +52,11 @@ impl HeadAddress {
         }
     }
 
+    /// Another address in the head that this one names, if it names any.
+    pub fn beside(self, address: Address) -> Self {
+        Self { address, ..self }
+    }
+
     /// Its keys, for where no head is involved. Never pay these in a head.
     pub fn plain(self) -> Address {
         self.address

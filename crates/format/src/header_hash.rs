@@ -139,10 +139,15 @@ impl Header {
     /// The leaves of `transfers_root`, from the ids of the transfers that this snapshot applied.
     /// They depend on the header's version and `inputs`.
     pub fn transfer_leaves(&self, ids: Vec<Hash>) -> Vec<Hash> {
+        self.transfer_leaves_from(0, ids)
+    }
+
+    /// The same for a run of them, of which the first has that `index`.
+    pub fn transfer_leaves_from(&self, index: usize, ids: Vec<Hash>) -> Vec<Hash> {
         if self.is_v1() {
             return ids;
         }
-        merkle::parents(self.transfer_salts(ids.len()).into_iter().zip(ids).map(Into::into))
+        merkle::parents(self.transfer_salts(index, ids.len()).into_iter().zip(ids).map(Into::into))
     }
 
     /// None for version 1.
@@ -156,13 +161,15 @@ impl Header {
     }
 
     pub(crate) fn transfer_salt(&self, index: usize) -> Option<Hash> {
-        self.transfer_salts(index + 1).pop().filter(|_| !self.is_v1())
+        self.transfer_salts(index, 1).pop().filter(|_| !self.is_v1())
     }
 
     /// Showing one salt tells nothing about the others. A BLAKE3 stream costs far less than a hash each.
-    fn transfer_salts(&self, count: usize) -> Vec<Hash> {
+    fn transfer_salts(&self, first: usize, count: usize) -> Vec<Hash> {
         let mut salts = vec![[0; 32]; count];
-        blake3::Hasher::new_keyed(&self.inputs.0).finalize_xof().fill(salts.as_flattened_mut());
+        let mut stream = blake3::Hasher::new_keyed(&self.inputs.0).finalize_xof();
+        stream.set_position((first * size_of::<Hash>()) as u64);
+        stream.fill(salts.as_flattened_mut());
         salts.into_iter().map(Hash).collect()
     }
 

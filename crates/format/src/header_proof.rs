@@ -199,6 +199,8 @@ pub(crate) struct Ends {
     pub certified: Place,
     /// All present members have signed the certified header, or one that descends from it.
     is_vouched: bool,
+    /// In place of a certified header, it has the one on which a life has ended.
+    pub is_before_end: bool,
 }
 
 impl Ends {
@@ -209,6 +211,22 @@ impl Ends {
 }
 
 impl HeaderProof {
+    /// For one who trusts the edition `known`, and has just learnt of `newest`. It goes by its
+    /// signers' manifest, or else by the next, whose members may hold the last snapshots before it.
+    pub fn verify_by_later<T>(
+        &self,
+        (known, newest): (u32, &Manifest),
+        verify: impl Fn(&Manifest) -> Result<T, BadReceipt>,
+    ) -> Result<T, BadReceipt> {
+        let signers = self.certificate.header.manifest_among(newest).unwrap_or(newest).edition();
+        match verify(&newest.through(signers.max(known))) {
+            Err(BadReceipt::LaterManifest) if signers.max(known) < newest.edition() => {
+                verify(&newest.through(signers.max(known) + 1))
+            }
+            verdict => verdict,
+        }
+    }
+
     /// `headers` run from the one to prove up to just before the certificate's.
     pub fn new(headers: &[Header], certificate: &Certificate) -> Self {
         let first = headers.iter().take(1).map(HeaderLink::public);
@@ -247,6 +265,26 @@ impl HeaderProof {
         }
     }
 
+    /// For a verifier whose life has ended on `last`. Links that lead through that need no
+    /// certificate, which after a stay is of a manifest that the verifier may lack.
+    pub(crate) fn ends_within(
+        &self,
+        manifest: &Manifest,
+        last: Option<&Header>,
+    ) -> Result<Ends, BadReceipt> {
+        let before_end = |last: &Header| {
+            let mut places = self.links.iter().scan(None, |before, link| {
+                *before = link.place(*before);
+                *before
+            });
+            let (proven, last) = (places.clone().next()?, last.reference());
+            let certified =
+                places.find(|&it| last == it.into() && it.head == manifest.head_id())?;
+            Some(Ends { proven, certified, is_vouched: true, is_before_end: true })
+        };
+        last.and_then(before_end).map_or_else(|| self.ends(manifest), Ok)
+    }
+
     pub(crate) fn ends(&self, manifest: &Manifest) -> Result<Ends, BadReceipt> {
         let (certified, signers) = self.certificate.verify(manifest)?;
         let mut chain = self.links.iter().chain([&self.certificate.header]);
@@ -257,7 +295,7 @@ impl HeaderProof {
         let descends = |it: &Descent| it.verify(manifest, certified.into());
         let is_vouched =
             signers.speaks_for(manifest) || self.descent.as_deref().map_or(Ok(false), descends)?;
-        Ok(Ends { proven, certified, is_vouched })
+        Ok(Ends { proven, certified, is_vouched, is_before_end: false })
     }
 }
 

@@ -3,7 +3,7 @@
 //! A head treats them as any others. Their account keys are hashes, for which nobody has a secret,
 //! so whatever happens there is the owner's doing.
 
-use crate::{Address, HeadId, HeadTag, PublicKey, hash_of};
+use crate::{Address, HeadTag, PublicKey, hash_of};
 
 impl Address {
     /// The owner's account from which balances are paid back.
@@ -17,19 +17,10 @@ impl Address {
     }
 
     /// A `Rekey` of the result says that this account has moved here from the head with that tag.
+    /// Only releases up to 0.9.0 moved accounts.
     pub fn signpost(self, from: HeadTag) -> Self {
         let mut key = hash_of("signpost", &self.account()).0;
         key[..from.len()].copy_from_slice(&from);
         Self::new(self.owner, Some(PublicKey(key)))
-    }
-
-    /// On the main ledger, the owner pays the result to say where this account moves from that head.
-    pub fn mark_of_move(self, from: HeadId) -> Self {
-        Self::new(self.owner, Some(PublicKey(hash_of("move mark", &(from, self.account())).0)))
-    }
-
-    pub fn is_signpost_of(&self, account: Self) -> bool {
-        let tag = self.account.and_then(|key| key.0.first_chunk().copied());
-        tag.is_some_and(|tag| *self == account.signpost(tag))
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::header_proof::{Ends, Place};
 use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
-    BadAccountProof, BadCertificate, Body, Certificate, Hash, Header, HeaderLink, HeaderProof,
-    Hold, Manifest, TransferId, all_valid, merkle,
+    BadAccountProof, BadCertificate, Body, Certificate, Hash, HeadId, Header, HeaderLink,
+    HeaderProof, Hold, Manifest, TransferId, all_valid, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -94,9 +94,9 @@ impl Receipt {
     }
 
     /// Returns the number of the snapshot that saved the transfer. `settled` is the header that the
-    /// head finally settled on, if the caller has seen that on the main ledger.
+    /// head finally settled on, or a stay did, if the caller has seen that on the main ledger.
     pub fn verify(&self, manifest: &Manifest, settled: Option<&Header>) -> Result<u64, BadReceipt> {
-        let ends = self.snapshot.ends(manifest)?;
+        let ends = self.snapshot.ends_within(manifest, settled)?;
         if self.transfer.as_ref().is_some_and(|body| body.id() != self.id) {
             return Err(BadReceipt::Transfer);
         }
@@ -161,7 +161,10 @@ pub(crate) fn require_saved(
     holds: &[Hold],
     settled: Option<&Header>,
 ) -> Result<u64, BadReceipt> {
-    let Ends { proven: own, certified, .. } = ends;
+    let Ends { proven: own, certified, is_before_end, .. } = ends;
+    if is_before_end {
+        return Ok(own.number);
+    }
     // A certificate alone may be one that a liar hid from the other members. But no member
     // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved. And every head starts
     // with snapshot 0.
@@ -179,11 +182,7 @@ pub(crate) fn require_saved(
     if holds.is_empty() {
         return Err(BadReceipt::NeedsSettlement);
     }
-    let are_by = |signers: &Manifest| {
-        let holders = holds.iter().zip(&signers.members);
-        let claims = holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head));
-        holds.len() == signers.members.len() && all_valid(&claims.collect::<Vec<_>>())
-    };
+    let are_by = |signers: &Manifest| are_held_by(signers, certified.head, holds);
     // The last snapshots of one manifest may be held by the members of the next.
     let header = &snapshot.certificate.header;
     let signers = header.manifest_among(manifest).unwrap_or(manifest);
@@ -200,7 +199,14 @@ pub(crate) fn require_saved(
     }
 }
 
-fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {
+/// Whether these are one true hold from each member.
+pub(crate) fn are_held_by(signers: &Manifest, head: HeadId, holds: &[Hold]) -> bool {
+    let holders = holds.iter().zip(&signers.members);
+    let claims = holders.map(|(hold, card)| hold.claim(head, card.keys.head));
+    holds.len() == signers.members.len() && all_valid(&claims.collect::<Vec<_>>())
+}
+
+pub(crate) fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {
     let mut chain = vec![start];
     for link in links {
         chain.push(link.place(chain.last().copied())?);
@@ -208,7 +214,7 @@ fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {
     Some(chain)
 }
 
-fn is_on(chain: &[Place], number: u64, hash: Option<Hash>) -> bool {
+pub(crate) fn is_on(chain: &[Place], number: u64, hash: Option<Hash>) -> bool {
     chain.iter().any(|place| (place.number, Some(place.hash)) == (number, hash))
 }
 

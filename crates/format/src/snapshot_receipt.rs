@@ -35,7 +35,7 @@ impl SnapshotReceipt {
         manifest: &Manifest,
         settled: Option<&Header>,
     ) -> Result<HeaderRef, BadReceipt> {
-        let ends = self.snapshot.ends(manifest)?;
+        let ends = self.snapshot.ends_within(manifest, settled)?;
         let proven = ends.proven.into();
         require_saved(manifest, &self.snapshot, ends, &self.later, &self.holds, settled)?;
         Ok(proven)

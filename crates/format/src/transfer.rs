@@ -117,6 +117,10 @@ impl Body {
         TransferId(hash_of(ID_DOMAIN, self).0)
     }
 
+    pub fn id_of_encoded(body: &[u8]) -> TransferId {
+        TransferId(hash_bytes(ID_DOMAIN, &[body]).0)
+    }
+
     pub fn sign<'a>(self, keys: impl IntoIterator<Item = &'a SecretKey>) -> Transfer {
         let id = self.id();
         let witnesses = keys.into_iter().map(|key| Witness::new(key, id)).collect();
@@ -157,7 +161,7 @@ impl Transfer {
     pub fn decode_with_id(bytes: &[u8]) -> Result<(TransferId, Self), Undecodable> {
         let transfer: Self = decode(bytes)?;
         let body = &bytes[..bytes.len() - encoded_len(&transfer.witnesses)];
-        Ok((TransferId(hash_bytes(ID_DOMAIN, &[body]).0), transfer))
+        Ok((Body::id_of_encoded(body), transfer))
     }
 
     /// The signatures that must all be valid, given this transfer's `id`.

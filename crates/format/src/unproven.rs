@@ -5,7 +5,7 @@
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Unproven<T>(T);
 
-/// The cases in which `docs/promises.md` assumes that a member tells the truth.
+/// The cases in which `docs/concepts/promises.md` assumes that a member tells the truth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Assumption {
     /// The user has marked the member as its firm's own.

@@ -53,10 +53,13 @@ impl Bounded for Record {
             Self::Best(it) | Self::Settled(it) => it.number().is_in_bounds(),
             Self::Rebase(number) | Self::Publish(number) => number.is_in_bounds(),
             Self::Round(it) => it.is_in_bounds(),
+            // Each node writes its own.
+            Self::NextLife(_) | Self::Undo(_) => false,
             Self::Stall(Some(it)) => {
                 [it.blocks, it.time_us, it.height, it.overdue_blocks].is_in_bounds()
             }
             Self::Marks(_)
+            | Self::Staying(_)
             | Self::Amending(_)
             | Self::Closers(_)
             | Self::Successions(_)

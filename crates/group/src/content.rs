@@ -255,12 +255,14 @@ impl Content {
             pending_at: _,
             refusable,
             group: _,
+            is_plain: _,
             is_damaged: _,
             repairs: _,
             chosen: _,
-            // A group takes no part in a stay.
+            // Each node has it from the ledger, and links to no mate in another.
             life: _,
-            staying: _,
+            staying,
+            is_left_out,
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));
@@ -281,6 +283,8 @@ impl Content {
         records.push(Record::Refusable(refusable));
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(amending.or(clears.then(Vec::new)).map(Record::Amending));
+        records.extend((!mutant("image-without-the-stay")).then_some(Record::Staying(staying)));
+        records.extend(is_left_out.then_some(Record::LeftOut));
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
         records
@@ -335,7 +339,8 @@ impl Content {
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),
-            Record::NextLife(_) | Record::Undo(_) | Record::Staying(_) => Admitted::Stray,
+            Record::Staying(staying) => new_if(*staying != facts.staying),
+            Record::LeftOut => new_if(!facts.is_left_out),
             _ => Admitted::New,
         };
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {

@@ -26,6 +26,14 @@ impl Core {
         }
     }
 
+    /// For what a member does alike in either role.
+    pub fn member(&mut self) -> &mut Member {
+        match self {
+            Self::Lone(member) => member,
+            Self::Grouped(replica) => replica.member(),
+        }
+    }
+
     pub fn wake_at_us(&self) -> u64 {
         match self {
             Self::Lone(member) => member.wake_at_us(),

@@ -2,7 +2,7 @@
 //!
 //! Each node runs a [`Replica`], which wraps a member. To the leader's member a record is durable
 //! once a majority has it. The others' members only replay certified rounds, and guard.
-//! `docs/groups.md` has the rules.
+//! `docs/operate/groups.md` has the rules.
 
 mod audition;
 mod bounds;

@@ -401,6 +401,7 @@ mod tests {
         is_disk_hung: false,
         has_both_mates: false,
         is_tower_out: false,
+        predates_stays: false,
         twins: 0,
     };
 

@@ -1,8 +1,9 @@
 //! The small record that ends each of a node's writes, and says where it stands in its group.
 
 use borsh::BorshDeserialize;
-use headwater_format::{decode, encode};
+use headwater_format::{LifeId, Manifest, decode, encode};
 use headwater_head::GroupLog;
+use headwater_mutants::mutant;
 use headwater_store::Record;
 
 use crate::consensus::Position;
@@ -20,22 +21,42 @@ pub(crate) struct Trailer {
     pub last_round: u64,
     pub proposes_close: bool,
     pub roster: Roster,
+    /// None in the head's first. It ends the record.
+    life: Option<LifeId>,
 }
 
 impl Trailer {
     /// What a node that starts may claim. A lone member's log has no trailer, and a damaged one may
     /// lack what its trailer says.
     pub fn of(content: &Content) -> Self {
-        let stored = content.facts().group.as_ref().and_then(|bytes| Self::read(bytes));
+        let manifest = content.facts().life.as_ref().map(|it| it.manifest());
+        let stored = content.facts().group.as_ref().and_then(|bytes| {
+            let trailer = Self::read(bytes)?;
+            Some(manifest.iter().fold(trailer, |it, manifest| it.after_stays(bytes, manifest)))
+        });
         let is_whole = |trailer: &Self| {
             !content.facts().is_damaged && trailer.last_round <= content.last_round()
         };
         if let Some(trailer) = stored.clone().filter(is_whole) {
             return trailer;
         }
-        let mut trailer = stored.unwrap_or_default();
+        let life = manifest.as_ref().map(Manifest::life);
+        let mut trailer = stored.unwrap_or(Self { life, ..Self::default() });
         trailer.disown(content);
         trailer
+    }
+
+    /// A start in a new life ends the old one's close, and cuts the log at its last round. Every node
+    /// does the same, so positions still say whose log has all that was committed.
+    fn after_stays(mut self, stored: &[u8], manifest: &Manifest) -> Self {
+        let since = manifest.stays().rev().take_while(|it| !stored.ends_with(&it.0.life().0));
+        if let Some((_, beginning)) = since.last() {
+            self.proposes_close &= mutant("a-proposed-close-outlives-a-stay");
+            if !mutant("take-a-stays-cut-for-damage") {
+                self.last_round = self.last_round.min(beginning.after.number);
+            }
+        }
+        Self { life: Some(manifest.life()), ..self }
     }
 
     /// Gives up the position, and keeps the term.
@@ -51,7 +72,9 @@ impl Trailer {
 
     pub fn record(&self) -> Record {
         let Self { standing: Standing { term, position, pair }, last_round, roster, .. } = self;
-        Record::Group(encode(&(term, position, last_round, self.proposes_close, roster, pair)))
+        let mut bytes = encode(&(term, position, last_round, self.proposes_close, roster, pair));
+        bytes.extend(self.life.iter().flat_map(|it| it.0));
+        Record::Group(bytes)
     }
 
     fn read(mut bytes: &[u8]) -> Option<Self> {
@@ -67,12 +90,16 @@ impl Trailer {
             last_round,
             proposes_close,
             roster,
+            life: None,
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use headwater_format::{Beginning, Hash, HeaderRef, LedgerId, Life, Terms};
+    use headwater_mutants::with_mutant;
+
     use super::*;
     use crate::pair::{NodeId, Pair, Step};
     use crate::start::terms_of_entry;
@@ -90,6 +117,24 @@ mod tests {
         assert_eq!(entry(None), None);
         let (term, floor) = entry(Some(at(9))).unwrap();
         assert!(term == 9 && !floor.admits(at(8).position));
+    }
+
+    #[test]
+    fn a_log_that_a_stay_has_cut_keeps_its_position() {
+        let first = Manifest::new(LedgerId([1; 32]), Hash::default(), Terms::default(), Vec::new());
+        let (mut next, after) = (first.amended(), HeaderRef { number: 5, hash: Hash::default() });
+        let beginning = Beginning { after, refunds: 0, refunded: <_>::default() };
+        next.amends.as_mut().unwrap().life = Life::Begins(beginning);
+        let after = |old: &Trailer| {
+            let Record::Group(bytes) = old.record() else { unreachable!() };
+            Trailer::read(&bytes).unwrap().after_stays(&bytes, &next)
+        };
+        let old = Trailer { last_round: 9, proposes_close: true, ..<_>::default() };
+        let new = after(&old);
+        assert_eq!((new.last_round, new.proposes_close), (5, false));
+        assert_eq!(with_mutant("take-a-stays-cut-for-damage", || after(&old).last_round), Some(9));
+        let later = Trailer { last_round: 99, proposes_close: true, ..new };
+        assert_eq!(after(&later), later);
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! When to contest, and with which certificate. A node, a watchtower and `exit` all go by this.
 //!
 //! Each contest costs a fee, and a liar can show higher certificates one by one. So a window has
-//! four stages, and a guard picks one certificate in each at most. A certificate lands only once,
-//! so that is four fees. Where a certificate came from and what it gains do not matter, as a cheat
-//! controls both. `journal/decisions/contests.md` has the reasons, and `contest/search.rs` the proof.
+//! four stages. Once in each, a guard picks all that it has, and it offers the highest of those that
+//! the ledger accepts. The ledger then accepts none of the rest, so that is four fees. Where a
+//! certificate came from and what it gains do not matter, as a cheat controls both.
+//! `journal/decisions/contests.md` has the reasons, and `contest/search.rs` the proof.
 
 #[cfg(test)]
 mod search;
@@ -55,59 +56,51 @@ impl Ranked for Certificate {
     }
 }
 
-/// All that a guard remembers of a window. Only a rival chain on the ledger undoes it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+/// All that the guard had when it last picked. A rollback may let the ledger take any of them, also
+/// one that a rival chain ruled out at the time.
 pub(crate) struct Pick<C> {
     stage: Stage,
-    certificate: C,
+    certificates: Vec<C>,
 }
 
 /// A closed head at one tip, as the rule sees it.
 pub(crate) struct Moment {
     pub blocks_left: u64,
-    /// That of the ledger's certificate.
-    pub to_beat: Rank,
     /// The guard can pay for one contest only, and a higher certificate may yet come.
     pub keeps_its_fee: bool,
 }
 
-/// The pick to remember, and the certificate to contest with in the next block.
-///
-/// `accepts` says whether the ledger would take a contest, and `highest` is the guard's highest
-/// certificate of which that is true.
-pub(crate) fn decide<C: Ranked>(
-    mut pick: Option<Pick<C>>,
-    Moment { blocks_left, to_beat, keeps_its_fee }: Moment,
-    highest: Option<&C>,
+/// The certificate to contest with in the next block. `accepts` says whether the ledger would take it.
+pub(crate) fn decide<'a, C: Ranked + 'a>(
+    pick: &mut Option<Pick<C>>,
+    Moment { blocks_left, keeps_its_fee }: Moment,
+    known: impl Iterator<Item = &'a C> + Clone,
     accepts: impl Fn(&C) -> bool,
-) -> (Option<Pick<C>>, Option<C>) {
+) -> Option<C> {
     let stage = Stage::at(blocks_left);
     if mutant("stages-come-again") {
         pick.iter_mut().for_each(|it| it.stage = it.stage.min(stage));
     }
-    // The ledger holds a rival of such a pick. It has cost no fee, so it uses up no stage.
-    pick.take_if(|it| it.certificate.rank() > to_beat && !accepts(&it.certificate));
-    let may_pick = |new: &&C| match &pick {
-        _ if stage == Stage::AfterClose && (keeps_its_fee || mutant("no-first-stage")) => false,
-        None => true,
-        Some(last) => {
-            (stage > last.stage || mutant("any-number-of-picks"))
-                && new.rank() > last.certificate.rank()
+    let picked = pick.iter().flat_map(|it| &it.certificates);
+    let offer = picked.filter(|it| accepts(it)).max_by_key(|it| it.rank()).cloned();
+    let highest = known.clone().filter(|it| accepts(it)).max_by_key(|it| it.rank());
+    let may_pick = pick.as_ref().is_none_or(|it| stage > it.stage || mutant("any-number-of-picks"))
+        && !(stage == Stage::AfterClose && (keeps_its_fee || mutant("no-first-stage")));
+    match highest.filter(|it| may_pick && Some(it.rank()) > offer.as_ref().map(C::rank)) {
+        Some(new) => {
+            let mut certificates = pick.take().map_or_else(Vec::new, |it| it.certificates);
+            let is_wanted = |it: &&C| accepts(it) || !mutant("pick-one-chain");
+            certificates.extend(known.filter(is_wanted).cloned());
+            *pick = Some(Pick { stage, certificates });
+            Some(new.clone())
         }
-    };
-    match highest.filter(may_pick) {
-        Some(new) => pick = Some(Pick { stage, certificate: new.clone() }),
-        None if mutant("offer-a-pick-once") => return (pick, None),
-        None if mutant("unused-stages-lapse") => {
-            pick.iter_mut().for_each(|it| it.stage = it.stage.max(stage));
+        None if mutant("offer-a-pick-once") => None,
+        None if mutant("offer-the-newest") => offer.and(highest.cloned()),
+        None => {
+            if mutant("unused-stages-lapse") {
+                pick.iter_mut().for_each(|it| it.stage = it.stage.max(stage));
+            }
+            offer
         }
-        None => {}
     }
-    let offer = pick.as_ref().and_then(|Pick { certificate: picked, .. }| match accepts(picked) {
-        true if mutant("offer-the-newest") => highest,
-        true => Some(picked),
-        false => None,
-    });
-    let offer = offer.cloned();
-    (pick, offer)
 }

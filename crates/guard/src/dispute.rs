@@ -38,7 +38,10 @@ impl Disputes {
         let highest = higher.unwrap_or(&on_ledger.certificate);
         match on_ledger.phase {
             Phase::Settled { .. } => None,
-            _ if context.view.ending().is_some() => None,
+            _ if context.view.ending().is_some() => {
+                self.staying.on_landed();
+                None
+            }
             _ if highest.header.last => {
                 Some(Operation::Settle { head, last: Some(highest.clone()) })
             }
@@ -58,14 +61,9 @@ impl Disputes {
             // It may take the last fee: `Settle` has no deadline, and anyone can pay for that.
             Phase::Closed { blocks_left, .. } => {
                 let is_short = total(&context.view.fuel) / 2 < context.fees.dispute_fee;
-                let moment = Moment {
-                    blocks_left,
-                    to_beat: on_ledger.certificate.rank(),
-                    keeps_its_fee: self.expects_higher && is_short,
-                };
+                let moment = Moment { blocks_left, keeps_its_fee: self.expects_higher && is_short };
                 let accepts = |it: &_| on_ledger.accepts(it);
-                let (pick, offer) = contest::decide(self.pick.take(), moment, higher, accepts);
-                self.pick = pick;
+                let offer = contest::decide(&mut self.pick, moment, knows.certificates(), accepts);
                 offer.map(|certificate| Operation::Contest { certificate })
             }
         }

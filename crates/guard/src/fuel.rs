@@ -201,7 +201,7 @@ impl FuelSplit {
     }
 
     /// Another guard may share the key, so the reserve goes to payouts only when nothing else can `bid`.
-    fn for_payouts(mut self, view: &HeadView, bid: u64, kept: u64) -> Self {
+    pub fn for_payouts(mut self, view: &HeadView, bid: u64, kept: u64) -> Self {
         if cover(self.working.iter().copied(), bid).is_none() {
             self.working.append(&mut self.reserve);
         }

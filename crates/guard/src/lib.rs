@@ -20,6 +20,8 @@ mod staying;
 mod tower;
 mod trace;
 
+use std::sync::Arc;
+
 use headwater_format::{
     BlockRef, Certificate, DepositId, EntryId, Hash, HeadOnLedger, HeadView, KnownManifest, LifeId,
     List, Manifest, Page, Phase, PublicKey, Rank, SecretKey, Terms, Transfer,
@@ -46,8 +48,9 @@ pub struct Knowledge<'a> {
     pub best: Option<&'a Certificate>,
     /// The highest that the owner had before the close, or has from its own disk, group or
     /// watchtower. It is the fallback for when the ledger refuses `best`, which may be of a rival chain.
-    /// `exit` keeps all that it has verified, and gives the highest that the ledger accepts.
     pub own: Option<&'a Certificate>,
+    /// In place of that, `exit` has all that it has verified, the highest first.
+    pub verified: &'a [Arc<Certificate>],
     /// Certificate 0, to open the head again if its opening is erased. While `best` is number 0,
     /// that will do.
     pub first: Option<&'a Certificate>,
@@ -76,6 +79,7 @@ impl<'a> Knowledge<'a> {
         Self {
             best,
             own,
+            verified: &[],
             first,
             approved,
             closing,
@@ -90,7 +94,12 @@ impl<'a> Knowledge<'a> {
 
     /// None if the ledger is as far, or holds a rival that these do not follow on from.
     pub fn highest_accepted(&self, on_ledger: &HeadOnLedger) -> Option<&'a Certificate> {
-        self.best.into_iter().chain(self.own).find(|certificate| on_ledger.accepts(certificate))
+        self.certificates().find(|certificate| on_ledger.accepts(certificate))
+    }
+
+    /// The highest first.
+    fn certificates(&self) -> impl Iterator<Item = &'a Certificate> + Clone {
+        self.best.into_iter().chain(self.own).chain(self.verified.iter().map(Arc::as_ref))
     }
 }
 
@@ -126,6 +135,7 @@ struct OfferInputs {
     /// The best certificate's rank, while a dispute needs it.
     disputed: Option<Rank>,
     disputed_own: Option<Rank>,
+    verified: usize,
     /// Once the best certificate has reached it.
     publish: [Option<u64>; 2],
     /// Its deposits credited and withdrawals made.
@@ -148,6 +158,7 @@ impl OfferInputs {
             wanted_trace: knows.wanted_trace,
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.rank()),
             disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::rank),
+            verified: knows.verified.len(),
             publish: [knows.publish, knows.would_publish]
                 .map(|it| it.filter(|&least| best.is_some_and(|best| best.number >= least))),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
@@ -277,13 +288,16 @@ impl Guard {
         {
             return Vec::new();
         }
-        let context = Context::new(
+        let mut context = Context::new(
             (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
             self.life,
             view,
             knows,
         );
+        if self.is_left_out(view) {
+            context.fuel = context.fuel.for_payouts(view, view.min_fee, 0);
+        }
         let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
         let (offering, waits) = (&mut self.offering, &mut self.waits);
         if is_new_tip {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, HeadOnLedger, HeadView, LifeId, Operation, Page, PagesPaid, Stay,
+    BlockRef, Certificate, HeadOnLedger, HeadView, Header, LifeId, Operation, Page, PagesPaid, Stay,
 };
 use headwater_mutants::mutant;
 
@@ -19,11 +19,19 @@ const FURTHER_CONTESTS: u64 = 3;
 #[derive(Default)]
 pub(crate) struct Staying {
     stay: Option<Box<Stay>>,
-    /// The tip's when the stay was first due.
-    due_height: Option<u64>,
+    /// The last tip at which the stay was due, and how many there have been since it last landed.
+    due_at: Option<BlockRef>,
+    tries: u64,
 }
 
 impl Staying {
+    /// A rollback may erase it, and a `Settle` in its place would then end the head.
+    pub fn on_landed(&mut self) {
+        if !mutant("an-erased-stay-counts-as-refused") {
+            self.tries = 0;
+        }
+    }
+
     /// What ends a life whose window is over.
     pub fn settlement(&mut self, context: &Context, on_ledger: &HeadOnLedger) -> Operation {
         let follows = |stay: &&Stay| {
@@ -31,10 +39,10 @@ impl Staying {
             next.is_ok_and(|(_, first)| first == stay.certificate.header)
                 || mutant("offer-an-outdated-stay")
         };
-        let height = context.view.tip.height;
+        let tip = context.view.tip;
         let stay = self.stay.as_deref().filter(follows).filter(|_| {
-            let waited = height.saturating_sub(*self.due_height.get_or_insert(height));
-            !(waited + 1).is_multiple_of(SETTLE_EVERY_BLOCKS) || mutant("only-ever-stay")
+            self.tries += u64::from(self.due_at.replace(tip) != Some(tip));
+            !self.tries.is_multiple_of(SETTLE_EVERY_BLOCKS) || mutant("only-ever-stay")
         });
         let settle = Operation::Settle { head: context.life, last: None };
         stay.map_or(settle, |stay| Operation::Stay(stay.clone().into()))
@@ -45,9 +53,19 @@ impl Guard {
     /// It offers that in place of a `Settle`, as long as it follows from the ledger's header.
     pub fn set_stay(&mut self, stay: Option<&Stay>) {
         if self.disputes.staying.stay.as_deref() != stay {
-            self.disputes.staying = Staying { stay: stay.cloned().map(Box::new), due_height: None };
+            self.disputes.staying =
+                Staying { stay: stay.cloned().map(Box::new), ..Staying::default() };
             self.last_inputs.iter_mut().for_each(|it| it.is_stay_news = true);
         }
+    }
+
+    /// Whether a stay that is final has paid its owner out, who then needs no reserve.
+    pub(crate) fn is_left_out(&self, view: &HeadView) -> bool {
+        let Some((ended, lives)) = view.final_stays().next().zip(view.lives.as_ref()) else {
+            return false;
+        };
+        let is_in = |it: &Header| self.offering.closer(lives.manifest.at(it.edition())).is_some();
+        is_in(&ended.last) && !is_in(&ended.next.header) && !mutant("keep-a-reserve-when-left-out")
     }
 
     /// All pages of a life before the one that its views show.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use headwater_format::{BodyView, Transfer, TransferView};
 use headwater_mutants::mutant;
-use headwater_state::{Checked, Excerpt, State};
+use headwater_state::{Checked, Excerpt, State, Wanted};
 use headwater_store::Horizon;
 
 use crate::amending::Amending;
@@ -20,6 +20,8 @@ use crate::votes::Votes;
 pub(crate) struct Evidence<'a> {
     /// None while it is being loaded.
     pub state: Option<&'a SharedState>,
+    /// A job is reading it from this member's own disk.
+    pub is_loading: bool,
     /// How far history may be shown to clients.
     pub horizon: Horizon,
     /// The ledger's, as this member knows it.
@@ -47,6 +49,7 @@ impl<'a> Evidence<'a> {
         let last = ledger.final_certificate();
         Self {
             state: executor.state(),
+            is_loading: executor.is_loading(),
             horizon: Horizon { saved, settled: life.is_settled() },
             final_height: ledger.final_height(),
             is_state_current: life.is_caught_up(),
@@ -68,7 +71,8 @@ impl<'a> Evidence<'a> {
 
     /// What to judge these transfers by. None while the state is being loaded.
     pub fn excerpt(&self, transfers: &[&Checked]) -> Option<Excerpt> {
-        self.state.map(|state| state.read().excerpt(transfers))
+        let wanted = Wanted::by(transfers);
+        self.state.map(|state| state.read().excerpt_of(wanted))
     }
 
     /// For each transfer: if so, it was never applied, and history need not be searched for it.

@@ -1,10 +1,11 @@
-//! While others could sign without this member, it vouches for no snapshot.
+//! While others could sign without this member, it vouches for no snapshot. Once a stay has left it
+//! out, it vouches for nothing that the stayers could still change.
 //!
 //! That is enforced as an answer leaves. A member on an old disk takes requests before it knows that
 //! it is exposed, and in a group the node that was asked may know less than the one that answers.
 
 use foldhash::HashSet;
-use headwater_format::Answer;
+use headwater_format::{Answer, Rejection};
 use headwater_mutants::mutant;
 
 use crate::interface::Effect;
@@ -13,6 +14,7 @@ use crate::request::{Failure, Reply, Ticket};
 #[derive(Default)]
 pub(crate) struct Exposure {
     pub is_exposed: bool,
+    pub is_left_out: bool,
     /// The transfers that it had taken may still be called saved in snapshots up to this one.
     pub vouched: u64,
     /// Those that were told `pending` are owed an outcome, so theirs waits for the exposure's end.
@@ -31,11 +33,25 @@ impl Exposure {
             {
                 *reply = Reply::Failed(Failure::Exposed)
             }
+            Effect::Reply {
+                reply: Reply::Lookup(answer) | Reply::Receipt(Err(answer)), ..
+            } => self.leave_to_stayers(answer),
             _ => {}
         }
     }
 
+    /// A stayer may yet save what the settlement has left out, and all that follows from it.
+    fn leave_to_stayers(&self, answer: &mut Answer) {
+        if self.is_left_out
+            && matches!(answer, Answer::Rejected(Rejection::Settled | Rejection::InputNeverMade))
+            && !mutant("reject-when-left-out")
+        {
+            *answer = Answer::Unknown;
+        }
+    }
+
     fn lets_out(&mut self, (ticket, answer): &mut (Ticket, Answer)) -> bool {
+        self.leave_to_stayers(answer);
         if *answer == Answer::Pending {
             self.pending.insert(*ticket);
             return true;
@@ -64,6 +80,8 @@ impl Exposure {
     fn hides(&self, answer: Answer) -> bool {
         match answer {
             Answer::Saved { snapshot } => snapshot > self.vouched,
+            // No snapshot could make it valid.
+            Answer::Rejected(Rejection::Malformed(_)) => false,
             other => other.is_final(),
         }
     }
@@ -78,4 +96,12 @@ fn tells_of_the_present(reply: &Reply) -> bool {
         }
         _ => false,
     }
+}
+
+#[test]
+fn a_flaw_in_the_bytes_is_told_although_the_member_has_just_become_exposed() {
+    let flawed = Answer::Rejected(Rejection::Malformed(headwater_format::Flaw::Undecodable));
+    let mut effect = Effect::Answers(vec![(0, flawed), (1, Answer::Rejected(Rejection::Expired))]);
+    Exposure { is_exposed: true, ..Exposure::default() }.mask(&mut effect);
+    assert!(matches!(effect, Effect::Answers(all) if all == [(0, flawed), (1, Answer::Unknown)]));
 }

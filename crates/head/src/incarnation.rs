@@ -50,12 +50,7 @@ impl Incarnation {
     }
 
     /// None unless this process has the better right.
-    pub(crate) fn supersede(
-        &self,
-        other: &Self,
-        head: HeadId,
-        key: &SecretKey,
-    ) -> Option<Succession> {
+    pub fn supersede(&self, other: &Self, head: HeadId, key: &SecretKey) -> Option<Succession> {
         // A liar could otherwise pass a mate off as a lone node.
         let is_true = || other.is_signed_by(head, key.public()) || mutant("replace-on-hearsay");
         (self.replaces(other) && is_true()).then(|| Succession::new(other, head, key))

@@ -76,6 +76,10 @@ pub enum Event {
     },
     /// The member's keys under a coming manifest.
     Keys(Box<NodeKeys>),
+    /// The member that this one follows without a break had heard all who go on from that snapshot.
+    HeardStayers {
+        first: u64,
+    },
 }
 
 pub enum Effect {

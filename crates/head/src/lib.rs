@@ -22,6 +22,7 @@ mod jobs;
 mod interface;
 
 mod exposure;
+mod log_speed;
 mod outbox;
 mod rules;
 
@@ -61,6 +62,7 @@ pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};
 pub use interface::*;
 pub use jobs::load::load_state;
+pub use jobs::parting::{Inherited, Listing, Parting};
 pub use jobs::verdicts::last_before_agreement;
 pub use jobs::{Done, Job, JobKind};
 pub use ledger::Tip;
@@ -71,6 +73,6 @@ pub use notice::*;
 pub use orders::{ORDER_LIFE_US, Order};
 pub use request::*;
 pub use sync::call_link;
-pub use sync::{FIRST_JOINER, Held, Leaver, Mate, Target, called_on};
+pub use sync::{FIRST_JOINER, Held, Leaver, Mate, Target, called_on, left_out_caller};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};
 pub use wire::{BadMessage, encode_slice};

@@ -17,7 +17,7 @@ pub fn note_undecodable(facts: &mut Summary) {
     };
     let checks = [
         ("amendments", is_bad(&facts.amending, |it| decode::<Facts>(it).is_ok())),
-        ("a stay", is_bad(&facts.staying, |it| decode::<crate::staying::Facts>(it).is_ok())),
+        ("a stay", is_bad(&facts.staying.order, |it| decode::<crate::StayOrder>(it).is_ok())),
         ("marks", is_bad(&facts.marks, |it| decode::<Memory>(it).is_ok())),
         (
             "closers",

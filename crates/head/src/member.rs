@@ -75,6 +75,16 @@ impl Member {
         Self { role, keeper, orders: Orders::new(now.mono_us) }
     }
 
+    /// Has its first load try that state. Call it before the first poll.
+    pub fn inherit(&mut self, state: crate::Inherited) {
+        self.keeper.executor.inherited = Some(state);
+    }
+
+    /// None while its state is being loaded.
+    pub fn parting(&self) -> Option<crate::Parting> {
+        self.keeper.executor.state().cloned().map(crate::Parting)
+    }
+
     /// Fails if that order is void. A group asks this for the orders that it carries out itself.
     pub fn admit(&mut self, now: Now, order: &Order) -> Result<(), Failure> {
         self.orders.admit(order, now.mono_us)
@@ -89,7 +99,9 @@ impl Member {
         self.replay_fetched(fetched);
         self.derive_rounds();
         self.recover();
+        self.keeper.inherit_hearing();
         self.keeper.hear_peers();
+        self.keeper.obey_carried_close();
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {
             voter.greet(&mut self.keeper);
@@ -105,6 +117,7 @@ impl Member {
                 voter.save(&mut self.keeper);
                 voter.check(&mut self.keeper);
                 voter.choose(&mut self.keeper);
+                voter.queue(&mut self.keeper);
             }
             Role::Follower(_) => self.keeper.save_as_logged(),
         }
@@ -129,7 +142,7 @@ impl Member {
 
     fn do_chores(&mut self) {
         let steps_us = self.keeper.out.take_wake_up();
-        self.keeper.follow_stay();
+        self.keeper.follow_stay(self.role.voter().is_some());
         match &mut self.role {
             Role::Voter(voter) => voter.do_chores(&mut self.keeper),
             Role::Follower(follower) => follower.do_chores(&mut self.keeper),

@@ -111,6 +111,8 @@ pub enum Message {
     },
     /// Sent to the other stayers on each new link, and whenever it changes.
     Stay(Box<StayVote>),
+    /// The stay that the sender's operator has ordered, and its manifest. Sent likewise, but to all.
+    Stayers(Option<(Hash, headwater_format::Stayers)>),
 }
 
 /// A stayer's two signatures.

@@ -9,6 +9,8 @@ use crate::message::Offence;
 pub enum Notice {
     #[error("recovered at round {round}")]
     Recovered { round: u64 },
+    #[error("took over the state of round {round} from the last release")]
+    Inherited { round: u64 },
     #[error("the head has gone over to manifest {edition}, under which this is member {member}")]
     Reseated { edition: u32, member: usize },
     #[error("builds its state anew from the disk")]
@@ -80,9 +82,10 @@ pub enum Notice {
          if it still stands, run `headwater amend approve` again"
     )]
     ApprovalLost,
-    /// The shell must then open the store again, and make a new member of it.
+    /// The shell must then open the store again, and make a new member of it. If this one `has_heard`
+    /// the stayers, it tells that one so, by a way that no backup can have.
     #[error("the head goes on from snapshot {first}, once this node has started again")]
-    NextLife { first: u64 },
+    NextLife { first: u64, has_heard: bool },
 }
 
 impl Notice {
@@ -90,6 +93,7 @@ impl Notice {
         !matches!(
             self,
             Self::Recovered { .. }
+                | Self::Inherited { .. }
                 | Self::Reloading
                 | Self::Resumed
                 | Self::Reseated { .. }

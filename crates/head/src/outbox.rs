@@ -10,6 +10,7 @@ use crate::config::Now;
 use crate::exposure::Exposure;
 use crate::interface::Effect;
 use crate::jobs::{Done, Finished, Job, JobKind, Task};
+use crate::log_speed::LogSpeed;
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
@@ -53,6 +54,7 @@ pub(crate) struct Outbox {
     has_log_failed: bool,
     /// Since records have waited for this node's disk, and none was synced.
     unsynced_looks: Looks,
+    log_speed: LogSpeed,
     /// The jobs that read history for clients, in any role, and the looks since one has ended.
     clients_reads: usize,
     unread_looks: Looks,
@@ -78,6 +80,7 @@ impl Outbox {
             unwritten: Unwritten::default(),
             has_log_failed: false,
             unsynced_looks: Looks::default(),
+            log_speed: LogSpeed::default(),
             clients_reads: 0,
             unread_looks: Looks::default(),
             era: 0,
@@ -158,12 +161,17 @@ impl Outbox {
     }
 
     pub fn release_held(&mut self) {
-        self.effects.extend(self.held.take().map(|(record, _)| Effect::Append(record)));
+        if let Some((record, _)) = self.held.take() {
+            self.effects.push(Effect::Append(record));
+            self.log_speed.on_sent_to_log(self.now_us());
+        }
     }
 
     pub fn on_durable(&mut self, records: u64) {
         if self.durable < LogPosition(records) {
             (self.durable, self.unsynced_looks) = (LogPosition(records), Looks::default());
+            let sent = self.appended.0 - u64::from(self.held.is_some());
+            self.log_speed.on_synced(self.now_us(), records < sent);
         }
         self.rules.on_durable(self.durable);
         self.unwritten.on_durable(self.durable);
@@ -212,6 +220,11 @@ impl Outbox {
         }
         let next_us = self.unsynced_looks.take(self.now.mono_us);
         self.wake_by(next_us);
+    }
+
+    /// At a group's leader, it may be its followers' disks.
+    pub fn is_disk_slow(&self) -> bool {
+        self.log_speed.is_slow(self.now_us())
     }
 
     pub fn has_disk_hung(&self) -> bool {

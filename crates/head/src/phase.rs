@@ -68,8 +68,9 @@ impl Lifecycle {
         self.phase == Phase::Settled
     }
 
+    /// A node starts its next life by itself, so any other cause is the one to tell.
     pub fn halted(&self) -> Option<&Halt> {
-        self.halts.first()
+        self.halts.iter().min_by_key(|it| **it == Halt::NextLife)
     }
 
     /// Another process has taken this member's place.
@@ -173,11 +174,11 @@ impl Lifecycle {
 
     /// Stops signing and holding. The guard carries on.
     pub fn halt(&mut self, why: Halt, out: &mut Outbox) {
-        if self.halts.is_empty() {
-            out.notify(Notice::Halted(why.clone()));
-        }
         if self.halts.iter().all(|known| discriminant(known) != discriminant(&why)) {
-            self.halts.push(why);
+            self.halts.push(why.clone());
+            if self.halted() == Some(&why) {
+                out.notify(Notice::Halted(why));
+            }
         }
     }
 
@@ -213,5 +214,15 @@ mod tests {
         life.halt(Halt::Superseded { peer: 1 }, &mut out);
         assert!(life.is_fenced());
         assert_eq!((life.halted(), out.take_effects().len()), (Some(&Halt::FinalityBroken), 1));
+    }
+
+    #[test]
+    fn what_keeps_a_node_from_its_next_life_is_reported_once() {
+        let (mut life, mut out) = (Lifecycle::new(false), Outbox::new(Now::default()));
+        for _ in 0..2 {
+            life.halt(Halt::NextLife, &mut out);
+            life.halt(Halt::LogFailed("it is full".into()), &mut out);
+        }
+        assert_eq!(out.take_effects().len(), 2);
     }
 }

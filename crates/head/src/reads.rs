@@ -5,6 +5,8 @@
 //!
 //! Invariant: a read that needs no peer never waits at the barrier, where it would put a peer in debt.
 
+mod saved_entries;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use headwater_format::{Answer, Hold, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
 use headwater_step::LogPosition;
 
+use self::saved_entries::SavedEntries;
 use crate::barrier::Barrier;
 use crate::config::Identity;
 use crate::evidence::Evidence;
@@ -84,6 +87,7 @@ pub(crate) struct Reads {
     waiting: VecDeque<Read>,
     /// Those that need only the state.
     local: VecDeque<Read>,
+    saved_entries: SavedEntries,
     /// Those that history is being asked about.
     looking_up: BTreeMap<u64, Read>,
     /// Those whose history is being downloaded, each with when to look again.
@@ -108,6 +112,7 @@ impl Reads {
             identity,
             waiting: VecDeque::new(),
             local: VecDeque::new(),
+            saved_entries: SavedEntries::default(),
             looking_up: BTreeMap::new(),
             downloading: VecDeque::new(),
             abandoned: 0,
@@ -165,7 +170,8 @@ impl Reads {
 
     pub fn forget_values(&mut self) {
         self.is_reading_counted = self.is_reading_counted.and(Some(false));
-        self.waiting.iter_mut().for_each(|read| read.value = None);
+        self.waiting.iter_mut().chain(&mut self.local).for_each(|read| read.value = None);
+        self.saved_entries = SavedEntries::default();
     }
 
     pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
@@ -225,7 +231,9 @@ impl Reads {
             (Some(_), _) | (None, Request::SnapshotReceipt { .. }) => {
                 out.reply(read.ticket, Reply::Failed(Failure::Busy))
             }
-            (None, Request::ExecutedBalance { .. }) if !mutant("all-reads-ask-peers") => {
+            (None, Request::ExecutedBalance { .. } | Request::SavedSubEntries { .. })
+                if !mutant("all-reads-ask-peers") =>
+            {
                 queue_up(&mut self.local, read, out)
             }
             (None, _) => queue_up(&mut self.waiting, read, out),
@@ -252,11 +260,13 @@ impl Reads {
         while let Some((_, read)) = self.downloading.pop_front_if(|it| out.reached_or_wake(it.0)) {
             self.admit(read, from, out);
         }
+        self.fail_what_stayers_may_change(out);
         let horizon = from.evidence.horizon;
         // The caller takes the unsaved rounds back out, so there must be few of them.
         let knows_saved = horizon.saved > 0 && from.executed <= horizon.saved + MAX_OPEN_ROUNDS;
         let is_level = horizon.settled || (is_caught_up && from.executed >= self.floor);
         self.evaluate(is_level, is_caught_up || knows_saved, from, out);
+        self.list_saved_entries(horizon.saved, out);
         if horizon.settled || mutant("read-without-peer") {
             self.barrier.on_vouched(u64::MAX);
         }
@@ -279,6 +289,42 @@ impl Reads {
                 (id, _) => self.look_up(read, id.unwrap_or_default(), from, out),
             }
         }
+    }
+
+    /// A member may learn that a stay has left it out while a read waits, as it does at each start.
+    fn fail_what_stayers_may_change(&mut self, out: &mut Outbox) {
+        if !out.exposure.is_left_out || mutant("read-when-left-out") {
+            return;
+        }
+        let own = self.identity.manifest.members[self.identity.me].keys.funds;
+        for queue in [&mut self.waiting, &mut self.local] {
+            queue.retain(|read| {
+                let is_unknown = read.request.asks_of_others(own);
+                if is_unknown {
+                    out.reply(read.ticket, Reply::Failed(Failure::LeftOut));
+                }
+                !is_unknown
+            });
+        }
+    }
+
+    /// A listing waits only if it has an entry that may not be saved yet.
+    fn list_saved_entries(&mut self, saved: u64, out: &mut Outbox) {
+        let last = self.saved_entries.last(saved);
+        let is_saved = |(_, value): &mut (u64, ReadValue)| {
+            matches!(*value, ReadValue::NumberedSubEntries { newest, .. } if newest <= last)
+                || mutant("list-unsaved-entries")
+        };
+        self.local.retain_mut(|read| match read.value.take_if(is_saved) {
+            Some((round, ReadValue::NumberedSubEntries { lists, .. })) => {
+                out.reply(
+                    read.ticket,
+                    Reply::SavedSubEntries { snapshot: round.min(saved), lists },
+                );
+                false
+            }
+            _ => true,
+        });
     }
 
     fn evaluate(&mut self, is_level: bool, has_saved_state: bool, from: Sources, out: &mut Outbox) {
@@ -310,13 +356,23 @@ impl Reads {
         out: &mut Outbox,
     ) {
         let mut values: BTreeMap<_, _> = values.into_iter().collect();
-        self.local.retain(|read| {
-            let Some(value) = values.remove(&read.ticket) else { return true };
-            out.reply(read.ticket, Reply::Executed { round, value });
-            false
+        let is_counted = self.is_reading_counted.take() == Some(true);
+        self.local.retain_mut(|read| {
+            match values.remove(&read.ticket) {
+                Some(value @ ReadValue::NumberedSubEntries { last, .. }) if is_counted => {
+                    self.saved_entries.note(round, last);
+                    read.value = Some((round, value));
+                }
+                None | Some(ReadValue::NumberedSubEntries { .. }) => {}
+                Some(value) => {
+                    out.reply(read.ticket, Reply::Executed { round, value });
+                    return false;
+                }
+            }
+            true
         });
         // The floor may have risen since the job began.
-        if self.is_reading_counted.take() == Some(true) && (round >= self.floor || is_settled) {
+        if is_counted && (round >= self.floor || is_settled) {
             for read in self.waiting.iter_mut().filter(|read| read.value.is_none()) {
                 read.value = values.remove(&read.ticket).map(|value| (round, value));
             }

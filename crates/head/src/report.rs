@@ -1,6 +1,7 @@
 //! Works out what the member waits for, and its status. It reads every module, and changes none.
 
 mod outsiders;
+mod stays;
 
 use headwater_api::{
     AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
@@ -24,6 +25,7 @@ use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::Reads;
 use crate::stall::{Closers, Debts, OwedProposals, Stalls};
+use crate::staying::Staying;
 use crate::sync::Filling;
 use crate::timing::{BRIEF_STALL_US, QUIET_US, STALL_US};
 use crate::votes::Votes;
@@ -50,6 +52,7 @@ pub(crate) struct Report<'a> {
     pub lacks_witness: bool,
     pub proposes_end: bool,
     pub amending: &'a Amending,
+    pub staying: &'a Staying,
 }
 
 impl Report<'_> {
@@ -339,12 +342,13 @@ impl Report<'_> {
         let has_run = self.votes.certificates().best_number() > 0;
         let is_open = self.ledger.view().map_or(has_run, |view| view.head.is_some());
         let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
+        let is_over = self.life.is_settled() || self.cannot_reach_the_end();
         match self.life.phase() {
-            Phase::Settled => Condition::Settled,
-            _ if self.cannot_reach_the_end() => Condition::Settled,
+            _ if is_over && self.out.exposure.is_left_out => Condition::PaidOut,
+            _ if is_over => Condition::Settled,
             // `Settled` would draw clients to a node that can never have the final snapshot.
             _ if self.has_settled_without_it() => Condition::Halted,
-            Phase::Closing { .. } => Condition::Closing,
+            Phase::Closing { .. } | Phase::Settled => Condition::Closing,
             _ if has_ended => Condition::Closing,
             _ if self.life.halted().is_some() => Condition::Halted,
             Phase::Loading | Phase::CatchingUp => Condition::Recovering,
@@ -377,7 +381,11 @@ impl Report<'_> {
         let hung = self.out.has_disk_hung().then_some("its disk has stopped answering");
         let unread = self.executor.cannot_load().then_some("it cannot read its data folder");
         let stuck = self.cannot_reach_the_end().then_some("it cannot write to its disk");
-        hung.or(unread).or(stuck).or(first.filter(|_| !self.life.is_closing()))
+        let is_early = self.ledger.view().is_some_and(|it| it.final_stays().next().is_none())
+            && self.staying.is_behind(&self.identity.known.get());
+        let early =
+            is_early.then_some("its manifest follows a stay that is not final on the ledger");
+        hung.or(unread).or(stuck).or(early).or(first.filter(|_| !self.life.is_closing()))
     }
 
     pub fn status(&self) -> Status {
@@ -435,7 +443,7 @@ impl Report<'_> {
             certified: header.map(|header| header.number),
             saved: match self.ledger.final_certificate() {
                 // A node whose disk has failed never gets there itself.
-                Some(last) if self.condition() == Condition::Settled => last.number(),
+                Some(last) if self.condition().has_ended() => last.number(),
                 _ => self.votes.holds().told().min(self.ledger.last_snapshot()),
             },
             history_from: self.filling.payers_from(),
@@ -461,6 +469,8 @@ impl Report<'_> {
                 Membership::Member => self.amendment(),
                 Membership::Left => self.leavers_amendment(),
             },
+            stay: self.stay(known.at(edition)),
+            life: stays::life(&known, edition),
             closed_by: self.closed_by(),
             close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
             close_waits_for_ledger: waits && self.does_close_wait_for_ledger(),
@@ -528,7 +538,7 @@ impl Report<'_> {
         let best = self.votes.certificates().best();
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
-        let has_paid = matches!(view.phase(), Some(LedgerPhase::Settled { .. }));
+        let paid_height = self.paid_height();
         let exit_fuel_lacking =
             if self.is_gone() { 0 } else { self.duties.exit_fuel_lacking(view, best) };
         Some(LedgerStatus {
@@ -543,26 +553,28 @@ impl Report<'_> {
             needs_fuel: match self.condition() {
                 _ if self.is_gone() => false,
                 // A dispute is what the reserve is for.
-                Condition::Closing | Condition::Settled => exit_fuel_lacking > 0,
+                Condition::Closing | Condition::Settled | Condition::PaidOut => {
+                    exit_fuel_lacking > 0
+                }
                 _ => self.duties.needs_fuel(view),
             },
             exit_fuel_lacking,
             deposits_waiting: self.deposits_waiting().of(Asset::COIN),
-            deposits_uncredited: match has_paid || self.has_no_snapshot() || self.life.has_left() {
+            deposits_uncredited: match paid_height.is_some()
+                || self.has_no_snapshot()
+                || self.life.has_left()
+            {
                 true => 0,
                 false => absorbed.saturating_sub(credited),
             },
-            window_blocks_left: match view.phase() {
+            window_blocks_left: match view.phase().filter(|_| view.ending().is_none()) {
                 Some(LedgerPhase::Closed { blocks_left, .. }) => Some(*blocks_left),
                 _ => None,
             },
             closes_in_blocks: self.standing().closes_in_blocks,
             closed_on: self.closed_on().map(Certificate::number),
             is_close_stale: self.is_close_stale(),
-            paid_height: match view.phase() {
-                Some(LedgerPhase::Settled { height, .. }) => Some(*height),
-                _ => None,
-            },
+            paid_height,
         })
     }
 }

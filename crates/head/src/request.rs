@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use headwater_api::StayOrder;
 use headwater_api::{Horizon, Status};
 use headwater_format::{
     Account, AccountProof, AccountReceipt, Address, Answer, Asset, Certificate, Entry, EntryId,
-    Hash, Page, PublicKey, Receipt, Signature, SnapshotReceipt, Stayers, TransferId,
+    Hash, Page, PublicKey, Receipt, SnapshotReceipt, TransferId,
 };
 use headwater_state::OpenOffer;
 use headwater_store::{Caller, Party};
@@ -149,15 +150,16 @@ pub enum Request {
         order: Box<StayOrder>,
         least_snapshot: Option<u64>,
     },
-}
-
-/// Who is to go on, with the consent of this member's funds key. No node changes the list, or a liar
-/// could talk an honest firm out of it.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StayOrder {
-    pub manifest: Hash,
-    pub stayers: Stayers,
-    pub consent: Signature,
+    /// As `SubEntries`, with no barrier: those that are saved, and that no round has spent so far.
+    SavedSubEntries {
+        account: Address,
+        asset: Asset,
+        subs: Vec<u32>,
+    },
+    /// As `Barrier`, for a caller that goes on to read only this owner's history.
+    BarrierOf {
+        owner: PublicKey,
+    },
 }
 
 impl Request {
@@ -178,6 +180,32 @@ impl Request {
                 self,
                 Self::Postpone { .. } | Self::HandOver | Self::Retire { .. } | Self::Stay { .. }
             )
+    }
+
+    /// Whether it asks for the present of some key other than `own`. The past, and the pages of a payout, stay true.
+    pub fn asks_of_others(&self, own: PublicKey) -> bool {
+        match self {
+            Self::Balance { address, .. }
+            | Self::Entries { address, .. }
+            | Self::Account { address }
+            | Self::Offers { address, .. }
+            | Self::NamedOffers { address, .. }
+            | Self::AccountBalance { account: address, .. }
+            | Self::SubEntries { account: address, .. }
+            | Self::SavedSubEntries { account: address, .. }
+            | Self::ExecutedBalance {
+                party: Party::Address(address) | Party::Account(address),
+                ..
+            } => address.owner != own,
+            Self::OwnerTotal { owner, .. }
+            | Self::Accounts { owner, .. }
+            | Self::OffersMadeBy { owner, .. }
+            | Self::BarrierOf { owner }
+            | Self::ExecutedBalance { party: Party::Owner(owner), .. } => *owner != own,
+            Self::Records { addresses } => addresses.iter().any(|it| it.owner != own),
+            Self::Barrier | Self::Holders { .. } | Self::ExecutedBalance { .. } => true,
+            _ => false,
+        }
     }
 
     /// Whether its reply may have to pass the read barrier.
@@ -213,7 +241,15 @@ pub enum Reply {
     },
     /// None if the headers that prove it are not at hand.
     SnapshotReceipt(Option<Box<SnapshotReceipt>>),
+    /// No `Read`, as it leaves out what a round after `snapshot` spends.
+    SavedSubEntries {
+        snapshot: u64,
+        lists: SubLists,
+    },
 }
+
+/// Each sub-account's entries with their amounts, or None if it has many.
+pub type SubLists = Vec<Option<Vec<(EntryId, u64)>>>;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadValue {
@@ -245,7 +281,13 @@ pub enum ReadValue {
         amount: u64,
         header: Hash,
     },
-    SubEntries(Vec<Option<Vec<(EntryId, u64)>>>),
+    SubEntries(SubLists),
+    /// Never sent. It has the number of the newest of those entries, and of the last that was made.
+    NumberedSubEntries {
+        lists: SubLists,
+        newest: u64,
+        last: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -304,6 +346,12 @@ pub enum Failure {
         "nothing was done: {0}. See `headwater status`, and give it again if you still mean it"
     )]
     Void(Void),
+    /// Ask another member.
+    #[error(
+        "a stay has paid this member out, and the head goes on without it. It shows only what its \
+         own funds key had: ask another member"
+    )]
+    LeftOut,
 }
 
 /// Why an operator's order may no longer be its last word.

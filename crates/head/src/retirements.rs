@@ -100,7 +100,8 @@ impl Retirements {
     }
 
     pub fn welcome(&self, peer: usize) -> Message {
-        Message::Retired(self.kept.get(&(peer as u8)).cloned().unwrap_or_default())
+        let kept = u8::try_from(peer).ok().and_then(|it| self.kept.get(&it));
+        Message::Retired(kept.cloned().unwrap_or_default())
     }
 
     /// A peer's word counts only under this member's own signature.

@@ -64,12 +64,16 @@ pub const SETTLE_PATIENCE_US: u64 = 10_000_000;
 
 // Clients
 
+/// Transfers wait this long for a load of the state. Only a disk that hangs takes longer.
+pub const LONGEST_LOAD_US: u64 = 30_000_000;
 /// A ping may have been lost with its link.
 pub const PING_AGAIN_US: u64 = 100_000;
 /// A look-up is tried this often while its history is being downloaded.
 pub const DOWNLOAD_LOOK_US: u64 = 20_000;
 /// History is asked this often about a transfer that it cannot decide yet.
 pub const ASK_AGAIN_US: u64 = 500_000;
+/// A transfer that lacks an input, and has waited this long for a round, is looked up in history.
+pub const LOOK_UP_AFTER_US: u64 = 50_000;
 /// Logged transfers that fail are screened again at most this often, and later by this for each.
 pub const REVIEW_GAP_US: u64 = 20_000;
 pub const REVIEW_SHARE_US: u64 = 50;
@@ -101,6 +105,9 @@ pub const SKIPPED_GAP_US: u64 = 3_000_000;
 /// Counting looks, not time, keeps a member that was itself paused from blaming its disk.
 pub const HUNG_LOOKS: u32 = 5;
 pub const HUNG_LOOK_US: u64 = 1_000_000;
+/// A sound disk takes a tenth of this. After a longer sync the disk counts as slow, for this long.
+pub const SLOW_SYNC_US: u64 = 10_000;
+pub const SLOW_DISK_US: u64 = 5_000_000;
 /// Writing a checkpoint's pieces more often would slow the log's syncs.
 pub const WRITE_GAP_US: u64 = 15_000;
 /// The first wait after an error that may pass.

@@ -1,11 +1,11 @@
-//! The table of modules in `docs/architecture.md` is true.
+//! The table of modules in `docs/internals/architecture.md` is true.
 
 use std::fs::{read_dir, read_to_string};
 use std::path::Path;
 
 /// Each module with its row.
 fn table() -> Vec<(String, usize)> {
-    let page = read_to_string("../../docs/architecture.md").unwrap();
+    let page = read_to_string("../../docs/internals/architecture.md").unwrap();
     let rows = page.lines().skip_while(|line| !line.starts_with("| Module |")).skip(2);
     let cells = rows.map_while(|line| line.split('|').nth(1)).enumerate();
     let name = |it: &str| it.trim_matches([' ', '`', '/']).trim_end_matches(".rs").to_owned();

@@ -4,7 +4,7 @@ use std::{fmt::Display, str::FromStr, time::Duration};
 
 use axum::body::HttpBody;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
-use axum::http::{Uri, request::Parts};
+use axum::http::{Extensions, Uri, request::Parts};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
@@ -17,7 +17,7 @@ use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
 
 /// Holds the largest transfer, even as indented JSON.
-const MAX_BODY_BYTES: usize = 256 * 1024;
+pub const MAX_BODY_BYTES: usize = 256 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: usize = 100;
 
@@ -64,34 +64,40 @@ impl<S: Send + Sync> FromRequest<S> for Body {
 impl Body {
     /// For a route that takes more than most.
     pub async fn up_to(max_bytes: usize, request: Request) -> Result<Self> {
-        tokio::time::timeout(BODY_TIMEOUT, read_body(max_bytes, request)).await.map_err(|_| {
+        let (parts, body) = request.into_parts();
+        Self::read(max_bytes, &parts.extensions, body).await
+    }
+
+    /// The same, for one who keeps the rest of the request.
+    pub async fn read(max_bytes: usize, of: &Extensions, body: axum::body::Body) -> Result<Self> {
+        tokio::time::timeout(BODY_TIMEOUT, read_body(max_bytes, of, body)).await.map_err(|_| {
             let message = format!("the body took over {BODY_TIMEOUT:?}: send it again");
             Problem::new(ErrorCode::RequestTimeout, message)
         })?
     }
 }
 
-async fn read_body(max_bytes: usize, request: Request) -> Result<Body> {
+async fn read_body(max_bytes: usize, of: &Extensions, body: axum::body::Body) -> Result<Body> {
     let not_whole = || {
         let message = format!("send a whole body of at most {max_bytes} bytes");
         Problem::new(ErrorCode::TooLarge, message)
     };
-    let declared = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let declared = body.size_hint().upper().unwrap_or(u64::MAX);
     let most = declared.min(max_bytes as u64) as usize;
     let share = (most > FREE_BUFFER_BYTES).then(|| {
-        let share = Connection::of(request.extensions()).take_buffer(most);
+        let share = Connection::of(of).take_buffer(most);
         share.ok_or_else(|| Problem::over_share("room for half-sent bodies"))
     });
     let _share = share.transpose()?;
-    let admitted = request.extensions().get::<Admitted>().cloned();
+    let admitted = of.get::<Admitted>();
     // Copied as it comes: many tiny chunks would each keep a buffer alive.
-    let (mut bytes, mut chunks) = (Vec::new(), request.into_body().into_data_stream());
+    let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.ok().filter(|chunk| bytes.len() + chunk.len() <= most);
         bytes.extend_from_slice(&chunk.ok_or_else(not_whole)?);
     }
     // Or whoever holds a body back could still choose it after losing the token.
-    admitted.iter().try_for_each(Admitted::require_unchanged)?;
+    admitted.into_iter().try_for_each(Admitted::require_unchanged)?;
     Ok(Body(bytes.into()))
 }
 

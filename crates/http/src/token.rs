@@ -19,11 +19,6 @@ pub struct Token {
 pub struct TokenId(blake3::Hash);
 
 impl TokenId {
-    /// Short enough for a file's name, and the same in every release.
-    pub fn label(&self) -> String {
-        self.0.to_hex()[..12].into()
-    }
-
     pub(crate) fn of(offered: &str) -> Self {
         Self(blake3::hash(offered.as_bytes()))
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use headwater_format::Address;
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_mutants::mutant;
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
@@ -19,8 +20,18 @@ const PAGE_MOVEMENTS: usize = 2000;
 const SHORT_PAGE_MOVEMENTS: usize = 256;
 /// So many in the rounds at hand make a page for a reader that [`Depth::follows`].
 const EARLY_MOVEMENTS: usize = 64;
+/// The last page may be as long as this many. Otherwise a party that fills one while the barrier is
+/// passed would never be told that it has caught up.
+const LAST_PAGES: usize = 16;
 /// While a party is busy, so many rounds are read without asking which of them concern it.
 const UNNAMED_ROUNDS: u64 = 64;
+/// Between distant members, up to so many are saved while a reader passes the barrier.
+const BARRIER_ROUNDS: u64 = 4 * MAX_OPEN_ROUNDS;
+const FETCHES_AHEAD: u64 = 3;
+/// A reader that gets [`news`] is no more than so many rounds behind.
+const NEWS_ROUNDS: u64 = 16;
+/// Once in so much of the head's time, its page passes the barrier, so that it can hear `caught_up`.
+const END_EVERY_MS: u64 = 2000;
 
 /// A member could leave rounds out of those that it names. This says where that does no harm.
 #[derive(Clone, Copy)]
@@ -81,14 +92,17 @@ async fn keep_saved(
     feed: &mut Feed,
     start: u64,
 ) -> Result<()> {
-    // A transfer has its receipt in a stall too, and a deposit has none.
+    let is_stalled = feed.end.is_none();
+    let proven = match feed.through >= start {
+        true => member.require_saved_through(feed.through, address, is_stalled).await,
+        false => Ok(()),
+    };
+    // If that has failed, a transfer may still have its receipt. A deposit has none.
     let is_transfer = |it: &&Movement| !matches!(it.kind, MovementKind::Deposit { .. });
     if let Some(last) = feed.movements.iter().rfind(is_transfer) {
         member.require_saved(last.cursor.snapshot, last.id).await?;
     }
-    let is_stalled = feed.end.is_none();
-    if feed.through >= start
-        && let Err(error) = member.require_saved_through(feed.through, address, is_stalled).await
+    if let Err(error) = proven
         && (error.is::<Lie>() || (!is_stalled && member.proven_saved() < start))
     {
         return Err(error);
@@ -118,6 +132,38 @@ async fn every_round(member: &impl Member, party: Party, start: u64) -> Result<F
     Ok(Feed { movements: found, through, end, is_far_behind })
 }
 
+/// The next rounds as soon as they are saved, if the reader keeps up with a busy party. The barrier
+/// would hold each of them up until a later one is saved too.
+async fn news(
+    member: &impl Member,
+    (party, lens): (Party, Lens),
+    first: u64,
+) -> Result<Option<Feed>> {
+    let at_hand = |number| member.rounds_at_hand(number..=number);
+    let before = (first.saturating_sub(UNNAMED_ROUNDS)..first).rev().flat_map(at_hand);
+    let mut counts = before.map(|it| it.movements(lens, party).count());
+    let add_if_few = |sum: usize, count| Some(sum + count).filter(|it| *it < EARLY_MOVEMENTS);
+    let Some(last) = at_hand(first - 1).pop() else { return Ok(None) };
+    if member.proven_saved() >= first.saturating_add(NEWS_ROUNDS)
+        || counts.try_fold(0, add_if_few).is_some()
+        || mutant("wallet-follows-behind-the-barrier")
+    {
+        return Ok(None);
+    }
+    let rounds = match member.new_rounds(first).await {
+        Some(Ok(rounds)) => rounds,
+        Some(Err(error)) if error.is::<Lie>() => return Err(error),
+        _ => return Ok(None),
+    };
+    let spell = |it: &Round| it.applied.header.time_ms / END_EVERY_MS;
+    if rounds.iter().any(|it| spell(it) != spell(&last)) && !mutant("wallet-gives-only-news") {
+        return Ok(None);
+    }
+    let movements = rounds.iter().flat_map(|it| it.movements(lens, party)).collect();
+    let through = first - 1 + rounds.len() as u64;
+    Ok(Some(Feed { movements, through, end: None, is_far_behind: false }))
+}
+
 /// Reads the rounds at hand, and more if the party is in the last few. It is then likely to be in
 /// most, and a member's list of its movements would cost more than the rounds do.
 async fn while_busy(
@@ -128,7 +174,7 @@ async fn while_busy(
 ) -> Result<Feed> {
     let (through, last) = (wanted.start() - 1, *wanted.end());
     let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
-    let add = |feed: &mut Feed, rounds: Vec<Arc<Round>>| {
+    let add = |feed: &mut Feed, rounds: Vec<Arc<Round>>, most| {
         rounds.iter().all(|round| {
             feed.movements.extend(round.movements(lens, party));
             feed.through += 1;
@@ -152,18 +198,46 @@ async fn while_busy(
     while feed.movements.len() < most
         && let rounds = member.rounds_at_hand(feed.through + 1..=last)
         && !rounds.is_empty()
-        && add(&mut feed, rounds)
+        && add(&mut feed, rounds, most)
     {}
     if feed.movements.len() < enough && is_busy(feed.through) {
-        let (end, is_all) = member.end().await?;
-        let most = end.min(last).min(feed.through + UNNAMED_ROUNDS);
-        while feed.through < most
-            && let rounds = member.rounds(feed.through + 1..=most).await?
-            && add(&mut feed, rounds)
-        {}
-        feed.end = (is_all && feed.through >= end).then_some(feed.through);
+        let farthest = last.min(feed.through + UNNAMED_ROUNDS);
+        let read_through = async |feed: &mut Feed, end: u64, most| {
+            while feed.through < end {
+                let rounds = member.rounds(feed.through + 1..=end).await?;
+                // Rounds that are too large for one reply would push each other out of memory.
+                if rounds.len() as u64 == UNNAMED_ROUNDS {
+                    read_ahead(member, feed.through + UNNAMED_ROUNDS + 1..=last);
+                }
+                if !add(feed, rounds, most) {
+                    break;
+                }
+            }
+            anyhow::Ok(())
+        };
+        // The barrier takes a round, so a reader who is behind must not wait for it on each page.
+        if !mutant("wallet-asks-for-the-end-on-each-page") {
+            read_through(&mut feed, member.proven_saved().min(farthest), most).await?;
+        }
+        if feed.movements.len() < enough && feed.through < farthest {
+            let (end, is_all) = member.end().await?;
+            let pages = if mutant("wallet-cuts-its-last-page") { 1 } else { LAST_PAGES };
+            let is_near = end.saturating_sub(feed.through) <= BARRIER_ROUNDS;
+            read_through(&mut feed, end.min(if is_near { last } else { farthest }), pages * most)
+                .await?;
+            feed.end = (is_all && feed.through >= end).then_some(feed.through);
+        }
     }
     Ok(feed)
+}
+
+/// Fetching and checking take most of a late reader's time, so the next ones run beside its pages.
+fn read_ahead(member: &impl Member, rest: RangeInclusive<u64>) {
+    let (first, last) = (*rest.start(), member.proven_saved().min(*rest.end()));
+    let starts = (0..FETCHES_AHEAD).map(|count| first + count * UNNAMED_ROUNDS);
+    for start in starts.take_while(|start| start + UNNAMED_ROUNDS < last) {
+        member.expect_read(start..=start + UNNAMED_ROUNDS - 1);
+    }
 }
 
 async fn named_rounds(
@@ -175,6 +249,12 @@ async fn named_rounds(
     let most = depth.limit.map_or(PAGE_MOVEMENTS, |limit| SHORT_PAGE_MOVEMENTS.max(2 * limit));
     let enough = if depth.follows { EARLY_MOVEMENTS } else { most };
     let last = *wanted.end();
+    if depth.follows
+        && last == u64::MAX
+        && let Some(news) = news(member, (party, lens), *wanted.start()).await?
+    {
+        return Ok(news);
+    }
     let first = while_busy(member, (party, lens), wanted, (enough, most)).await?;
     if first.end.is_some() || first.movements.len() >= enough {
         return Ok(first);

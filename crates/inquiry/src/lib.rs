@@ -12,6 +12,7 @@ pub mod listings;
 mod member;
 mod proofs;
 mod spends;
+mod stays;
 
 use anyhow::Result;
 use headwater_book::{Event, OffersSaid, Question};
@@ -23,8 +24,9 @@ pub use asking::{ask, opinions};
 pub use feeds::{Depth, Feed, address_of, feed};
 pub use links::links_after;
 pub use member::*;
-pub use proofs::{confirm, settlement, time_before, visit};
+pub use proofs::{Shown, confirm, settlement, time_before, visit};
 pub use spends::{spends_in, sweeps_in};
+pub use stays::{DatedRecord, Records, is_paid_out};
 
 /// No honest member sends this.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -44,6 +46,9 @@ pub async fn answer<All: Members>(members: &All, question: &Question) -> Result<
         }
         Question::Links { book, after, snapshot } => {
             Event::Links(links::page(members, book.account, (after, snapshot)).await?)
+        }
+        Question::Rounds { book, first, last } => {
+            links::search(members, book, (first, last)).await?
         }
         Question::Spends { of, first, since, can_check } => {
             let depth = Depth { since, can_check, follows: false, limit: None };

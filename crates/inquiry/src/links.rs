@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use headwater_book::{Links, Proven, SavedLink};
+use headwater_book::{Event, Links, Proven, SavedLink};
 use headwater_format::{Address, AppliedRound, TransferId};
 use headwater_mutants::mutant;
 
 use crate::asking::first_kept_after;
 use crate::proofs::stretches;
-use crate::{Lie, LinksFrom, Member, Members, ask, time_before};
+use crate::{Lack, Lie, LinksFrom, Member, Members, Proofs, ask, time_before};
 
 const UNNAMED_STRETCHES: usize = 10;
 
@@ -68,7 +68,39 @@ async fn links_kept(member: &impl Member, book: Address, first: u64) -> Result<L
     let gone_ms = time_before(member, first).await?;
     let is_own = member.is_own() || mutant("wallet-believes-where-a-gap-ends");
     links.gone_until_ms = Some(if is_own { gone_ms } else { gone_ms.max(unseen_ms) });
+    links.kept_from = (!is_own).then_some((first, gone_ms));
     Ok(links)
+}
+
+/// See [`headwater_book::Question::Rounds`].
+pub(crate) async fn search<All: Members>(
+    members: &All,
+    book: Address,
+    (first, last): (u64, u64),
+) -> Result<Event> {
+    let read = |member: All::Member| async move {
+        let (mut next, mut has_link, mut until_ms) = (first, false, None);
+        while next <= last {
+            let rounds = member.rounds(next..=last).await?;
+            ensure!(!rounds.is_empty(), "it has no such snapshot");
+            next += rounds.len() as u64;
+            for round in rounds.iter().map(|it| &it.applied) {
+                let is_linked =
+                    !links_in(round, book).is_empty() && !mutant("wallet-overlooks-hidden-links");
+                if is_linked || until_ms.is_none() {
+                    until_ms = Some(round.header.highest_time_ms());
+                }
+                has_link |= is_linked;
+            }
+        }
+        Ok(Event::Rounds { has_link, until_ms })
+    };
+    match ask(members, read).await {
+        Err(error) if matches!(All::lack_in(&error), Some(Lack::GoneBefore(_))) => {
+            Ok(Event::Rounds { has_link: false, until_ms: None })
+        }
+        answer => answer,
+    }
 }
 
 /// The member only names the rounds. The links are taken from those, once they are checked.
@@ -94,7 +126,7 @@ async fn named_links(
         member.require_saved(snapshot, id).await?;
     }
     let end = end.copied().filter(|end| last.is_some_and(|it| it.1 == end.record.last));
-    Ok(Links { gone_until_ms: None, links, end })
+    Ok(Links { links, end, ..Links::default() })
 }
 
 /// Rounds are read whole, so the first may have `after`, and links before it.

@@ -6,7 +6,7 @@ use headwater_format::{Address, Unproven};
 use headwater_mutants::mutant;
 
 use crate::asking::teller;
-use crate::{Members, Sayings, lie, opinions};
+use crate::{Member, Members, Sayings, SubLists, lie, opinions};
 
 /// Bounds the memory that a listing with no end can take.
 const MAX_LISTED: usize = 20_000_000;
@@ -47,7 +47,7 @@ impl Group {
         let Self { pocket: account, is_decisive, ref subs } = *self;
         let numbers = &Vec::from_iter(subs.iter().map(|it| it.0));
         let question = |member: All::Member| async move {
-            let lists = member.sub_entries(account, numbers).await?;
+            let lists = sub_lists(&member, account, numbers, is_decisive).await?;
             ensure!(lists.len() == subs.len(), "it lists other sub-accounts");
             let teller = teller(members, &member);
             let said = |entries: Vec<_>| {
@@ -78,6 +78,24 @@ impl Group {
         }
         Ok((events, left))
     }
+}
+
+/// The head checks what is spent, so only a listing that orders may fail by needs the barrier. Any
+/// other need only show all that the wallet has seen saved, or it would spend an entry twice.
+async fn sub_lists(
+    member: &impl Member,
+    account: Pocket,
+    subs: &[u32],
+    is_decisive: bool,
+) -> Result<SubLists> {
+    let least = if mutant("wallet-spends-from-an-old-listing") { 0 } else { member.proven_saved() };
+    if (!is_decisive || mutant("wallet-decides-with-no-barrier"))
+        && let Ok((snapshot, lists)) = member.saved_sub_entries(account, subs).await
+        && snapshot >= least
+    {
+        return Ok(lists);
+    }
+    member.sub_entries(account, subs).await
 }
 
 pub async fn one<All: Members>(members: &All, pocket: Pocket, wanted: &Wanted) -> Result<Said> {

@@ -95,7 +95,7 @@ pub trait Proofs {
     async fn record_to_sign_on(&self, account: Address) -> Result<Proven>;
     /// By the receipt of `id`, which is in that snapshot.
     async fn require_saved(&self, snapshot: u64, id: TransferId) -> Result<()>;
-    /// By the record of `address`. If the head `is_stalled`, it soon gives up.
+    /// By its receipt, or else by the record of `address`. If the head `is_stalled`, it soon gives up.
     async fn require_saved_through(
         &self,
         snapshot: u64,
@@ -112,6 +112,10 @@ pub trait Proofs {
 
     /// The first few of `wanted`, and at least one. They are certified.
     async fn rounds(&self, wanted: RangeInclusive<u64>) -> Result<Vec<Arc<Round>>>;
+    /// The same from `first` on, once the member has saved that. None if that does not happen soon.
+    async fn new_rounds(&self, first: u64) -> Option<Result<Vec<Arc<Round>>>>;
+    /// These will soon be asked for, so it may begin to fetch them.
+    fn expect_read(&self, _wanted: RangeInclusive<u64>) {}
     /// Those of them that need no fetching, which may be none.
     fn rounds_at_hand(&self, wanted: RangeInclusive<u64>) -> Vec<Arc<Round>>;
     /// What the party did in the first few of `wanted`, and the last of those.
@@ -149,6 +153,8 @@ pub struct NamedRounds {
     pub is_last: bool,
 }
 
+pub type SubLists = Vec<Option<Vec<Coin>>>;
+
 /// Nothing proves any of this.
 pub trait Sayings {
     /// Where a listing goes on.
@@ -170,5 +176,7 @@ pub trait Sayings {
         after: Option<Self::Cursor>,
     ) -> Result<(Vec<Coin>, Option<Self::Cursor>)>;
     /// For each of the account's sub-accounts all its entries, or None if it has many.
-    async fn sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<Vec<Option<Vec<Coin>>>>;
+    async fn sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<SubLists>;
+    /// The same with no barrier, and the snapshot that it is of.
+    async fn saved_sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<(u64, SubLists)>;
 }

@@ -4,13 +4,34 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use headwater_format::{Hash, Header, TransferId};
+use foldhash::HashSet;
+use headwater_format::{Hash, Header, HeldRounds, Manifest, TransferId};
 use headwater_mutants::mutant;
 
 use crate::{Proofs, Round, Settlement, lie};
 
 /// Rounds this close together are read in one request, with those between them.
 pub(crate) const NEAR_ROUNDS: u64 = 4;
+
+/// What a member has sent with its answers, once that is checked.
+#[derive(Default)]
+pub struct Shown {
+    transfers: HashSet<(u64, TransferId)>,
+    /// This snapshot is saved.
+    pub saved: u64,
+}
+
+impl Shown {
+    /// A proof that fails shows nothing. That need be no lie, so leave it to [`confirm`].
+    pub fn by(proof: &HeldRounds, manifest: &Manifest) -> Self {
+        let shown = |saved| Self { transfers: proof.transfers().collect(), saved };
+        proof.verify(manifest).map(shown).unwrap_or_default()
+    }
+
+    pub fn has(&self, snapshot: u64, id: TransferId) -> bool {
+        self.transfers.contains(&(snapshot, id))
+    }
+}
 
 /// Fails unless each transfer is saved, in the snapshot beside it.
 pub async fn confirm(member: &impl Proofs, mut claims: BTreeSet<(u64, TransferId)>) -> Result<()> {

@@ -64,7 +64,7 @@ impl Call {
         let mut view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
         self.check(Stamp::of(&view), least)?;
         self.gateways.endpoints.set_block_ms(view.block_ms);
-        // A ledger before 0.8.0 says no time. Its view will still do for a dispute.
+        // A gateway may replay a reply that has no time. Its view will still do for a dispute.
         let dates = <(TipAge, u64)>::deserialize(&mut rest).ok();
         view.own_traces = <_>::deserialize(&mut rest).ok().flatten();
         // A ledger that says nothing of lives has had no stay.

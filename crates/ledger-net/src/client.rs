@@ -9,7 +9,7 @@ use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
     Address, Asset, BlockRef, Certificate, DepositId, Entry, EntryId, HeadId, HeadView, Header,
-    Invalid, PublicKey, Transfer, TransferId, Unit, ViewQuery, encode,
+    Invalid, LifeId, PublicKey, Transfer, TransferId, Unit, ViewQuery, encode,
 };
 use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::retry::jittered;
@@ -70,7 +70,7 @@ impl LedgerError {
     }
 }
 
-type Answer<T> = Result<T, LedgerError>;
+pub(crate) type Answer<T> = Result<T, LedgerError>;
 
 /// Clones share their connections.
 #[derive(Debug, Clone)]
@@ -244,21 +244,22 @@ impl LedgerClient {
         self.get(&format!("addresses/{account}/revocation")).await
     }
 
-    pub async fn head(&self, id: HeadId) -> Answer<Option<HeadStatus>> {
+    /// A head's id names its first life. See [`Self::newest_life`].
+    pub async fn head(&self, id: LifeId) -> Answer<Option<HeadStatus>> {
         self.get(&format!("heads/{id}")).await
     }
 
-    /// The header that the head settled on, if that is final.
+    /// The header that the head settled on, if that is final. A stay is no such end.
     pub async fn settled_header(&self, id: HeadId) -> Answer<Option<Header>> {
         let final_height = self.info().await?.final_height;
-        let head = self.head(id).await?;
+        let head = self.newest_life(id).await?;
         let settled = head.filter(|head| head.settled_height.is_some_and(|at| at <= final_height));
         Ok(settled.map(|head| head.certificate.header.clone()))
     }
 
     /// The time of the block that settled the head. Blocks from before 0.8.0 have 0.
     pub async fn settled_ms(&self, id: HeadId) -> Answer<Option<u64>> {
-        let Some(height) = self.head(id).await?.and_then(|it| it.settled_height) else {
+        let Some(height) = self.newest_life(id).await?.and_then(|it| it.settled_height) else {
             return Ok(None);
         };
         Ok(self.blocks(height).await?.first().map(|it| it.time_ms))
@@ -271,7 +272,7 @@ impl LedgerClient {
         number: u64,
         own: Option<&Certificate>,
     ) -> Answer<Option<bool>> {
-        Ok(self.head(id).await?.and_then(|head| head.withdrawal_is_final(number, own)))
+        Ok(self.newest_life(id).await?.and_then(|head| head.withdrawal_is_final(number, own)))
     }
 
     /// The heads that have not settled, and have `key` as a member's head key or fuel key, or have its pledge.

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
-use headwater_format::{BlockRef, HeadId, HeadView, Manifest, PublicKey, ViewQuery};
+use headwater_format::{BlockRef, HeadId, HeadView, LifeId, Manifest, PublicKey, ViewQuery};
 use headwater_http::Among;
 use headwater_lookout::{Lookout, Now, Sighting, Stamp};
 use rustix::time::{ClockId, clock_gettime};
@@ -71,13 +71,33 @@ impl Polls {
     }
 }
 
+/// The final stays after which views are of the next life.
+#[derive(Clone, Copy)]
+enum Follows {
+    None,
+    All,
+    /// Those in which the member with this funds key stays.
+    Member(PublicKey),
+}
+
+impl Follows {
+    fn later_life(self, view: &HeadView) -> Option<LifeId> {
+        let later = match self {
+            Self::None => None,
+            Self::All => view.later_life(),
+            Self::Member(funds) => view.later_life_of(&funds),
+        };
+        later.map(|it| it.life())
+    }
+}
+
 /// One head's views, with one key's entries, for those who do not execute its events.
 pub struct Views {
     client: LedgerClient,
     query: ViewQuery,
     lookout: Lookout,
     lease_file: Option<LeaseFile>,
-    follows_stays: bool,
+    follows: Follows,
     /// Started by the first call that waits.
     polls: Option<Polls>,
     queries: watch::Sender<Option<ViewQuery>>,
@@ -95,7 +115,7 @@ impl Views {
             query: ViewQuery { head, fuel, events_after: u64::MAX, known_final: None },
             lookout: Lookout::new(least),
             lease_file: None,
-            follows_stays: false,
+            follows: Follows::None,
             polls: None,
             queries: watch::Sender::new(None),
         }
@@ -108,7 +128,18 @@ impl Views {
 
     /// It goes on to each later life that is final, whoever has stayed. That is safe for one who only guards.
     pub fn following_stays(self) -> Self {
-        Self { follows_stays: true, ..self }
+        Self { follows: Follows::All, ..self }
+    }
+
+    /// It goes on for as long as the member with this funds key stays.
+    pub fn following_member(self, funds: PublicKey) -> Self {
+        Self { follows: Follows::Member(funds), ..self }
+    }
+
+    /// It begins with this life, in place of the first.
+    pub fn in_life(mut self, life: LifeId) -> Self {
+        self.query.head = life;
+        self
     }
 
     /// Its answers are from the same ledger, and no older than the last view.
@@ -122,7 +153,14 @@ impl Views {
 
     /// For a command's first look, which should fail on a mistyped URL instead of waiting.
     pub async fn look(&self) -> Result<HeadView, crate::LedgerError> {
-        self.client.view(&self.query, None).await
+        let mut query = self.query.clone();
+        loop {
+            let view = self.client.view(&query, None).await?;
+            let Some(later) = self.follows.later_life(&view).filter(|it| *it != query.head) else {
+                return Ok(view);
+            };
+            query.head = later;
+        }
     }
 
     /// Whether `block` is on the chain for good. A rollback may have put another at its height.
@@ -151,8 +189,8 @@ impl Views {
             if self.lookout.is_finality_broken() && !was_broken {
                 tracing::error!("the main ledger erased a final block");
             }
-            let later = sighting.view.later_life().filter(|_| self.follows_stays && taken.is_ok());
-            later.iter().for_each(|it| self.query.head = it.life());
+            let later = self.follows.later_life(&sighting.view).filter(|_| taken.is_ok());
+            self.query.head = later.unwrap_or(self.query.head);
             let known_final = self.lookout.known_final();
             self.queries.send_replace(Some(ViewQuery { known_final, ..self.query.clone() }));
             if taken.is_ok() && later.is_none() {

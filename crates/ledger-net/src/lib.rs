@@ -16,6 +16,7 @@ mod journal;
 mod lease_file;
 mod leases;
 mod line;
+mod lives;
 mod miner;
 mod offers;
 mod poll;
@@ -46,6 +47,7 @@ pub use headwater_ledger::{
 };
 pub use headwater_lookout::{Lookout, Now, Stamp, Unusable};
 pub use lease_file::LeaseFile;
+pub use lives::Reached;
 pub use miner::RandomRollbacks;
 pub use offers::Offers;
 pub use server::{DEFAULT_OFFERS_PER_S, DEFAULT_SNAPSHOT_BYTES, LedgerServer, ServerOptions};

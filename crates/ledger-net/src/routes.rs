@@ -169,12 +169,7 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     }
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
-    let (mut view, ms, time_ms) = app.service.view(&request.query)?;
-    // Nodes before 0.8.0 ask for no time. One such deposit would leave them unable to read a close.
-    if asked.time.is_none() {
-        let is_old = |entry: &Entry| entry.asset.is_coin() && !entry.address.is_sub_account();
-        view.deposits.retain(|(_, deposit)| deposit.entries.iter().all(is_old));
-    }
+    let (view, ms, time_ms) = app.service.view(&request.query)?;
     let mut reply = encode(&view);
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
     reply.extend(asked.time.iter().flat_map(|_| encode(&time_ms)));

@@ -159,30 +159,6 @@ async fn a_withdrawal_that_a_rival_header_paid_to_another_is_not_called_paid() {
     }
 }
 
-/// Anyone can make such a deposit, and a node that cannot decode its view cannot contest a close.
-#[tokio::test]
-async fn a_deposit_to_a_sub_account_is_only_in_the_views_of_nodes_that_can_read_it() {
-    use headwater_format::{HeadView, ViewQuery, decode, encode};
-
-    let (ledger, head) = (Running::new().await, TestHead::new(LEDGER_ID, 0, 2, testkit::terms()));
-    ledger.include(head.open()).await;
-    let plain = ledger.include(head.deposit(0, 1000, 100)).await;
-    let Operation::Deposit(mut terms) = head.deposit(0, 2000, 100) else { unreachable!() };
-    terms.entries[0].address.number = 7;
-    ledger.include(Operation::Deposit(terms)).await;
-    let fuel = testkit::key("fuel", 0).public();
-    let view = Views::new(&ledger.client, &head.manifest, fuel).look().await.unwrap();
-    assert_eq!(view.deposits.len(), 2);
-
-    let url = ledger.client.url().to_string();
-    let query = ViewQuery { head: head.id, fuel, events_after: 0, known_final: None };
-    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
-    let as_0_7 = http.post(format!("{}/v1/view?version=2", url.trim_end_matches('/')));
-    let reply = as_0_7.body(encode(&(query, None::<u8>, 0u64))).send().await.unwrap();
-    let view: HeadView = decode(&reply.bytes().await.unwrap()).unwrap();
-    assert_eq!(view.deposits.iter().map(|(id, _)| *id).collect::<Vec<_>>(), [plain]);
-}
-
 #[tokio::test]
 async fn a_list_of_entries_that_leads_back_to_an_earlier_page_ends() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

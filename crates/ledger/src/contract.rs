@@ -480,7 +480,11 @@ impl<'a> Planner<'a> {
 
     fn open_deposit(&self, id: DepositId) -> Checked<&'a DepositRecord> {
         let record = self.state.deposits.get(&id);
-        let open = record.filter(|record| record.state == DepositState::Open);
+        let is_open = |it| {
+            it == DepositState::Open
+                || (it == DepositState::Dropped && mutant("refund-a-dropped-deposit"))
+        };
+        let open = record.filter(|record| is_open(record.state));
         open.ok_or(Violation::DepositUnavailable(id))
     }
 

@@ -7,6 +7,7 @@
 mod accounts;
 mod room;
 mod rounds;
+mod stays;
 mod totals;
 
 pub use rounds::Model;

@@ -28,6 +28,8 @@ pub struct Model {
     pub records: BTreeMap<Address, (Account, usize)>,
     pub totals: Totals<PublicKey>,
     pub(crate) funds_keys: Vec<PublicKey>,
+    /// Those of the members that stays have left out.
+    pub(crate) paid_out: Vec<PublicKey>,
     pub(crate) max_entries: usize,
     pub(crate) height: u64,
     pub(crate) head: HeadId,
@@ -41,7 +43,7 @@ pub struct Model {
     /// By number, the lane and the height of each withdrawal of a version 2 round.
     pub(crate) withdrawn_in: BTreeMap<usize, (usize, u64)>,
     /// For each entry, how many were made before it.
-    ages: BTreeMap<EntryId, u64>,
+    pub(crate) ages: BTreeMap<EntryId, u64>,
     made: u64,
 }
 
@@ -56,6 +58,7 @@ impl Model {
             credited: Vec::new(),
             totals: Totals::new(manifest.members.len()),
             funds_keys: manifest.members.iter().map(|card| card.keys.funds).collect(),
+            paid_out: Vec::new(),
             max_entries: manifest.terms.max_entries as usize,
             height: 0,
             head: manifest.head_id(),
@@ -163,6 +166,7 @@ impl Model {
         let reopens = rekey.is_some_and(|it| it.book == Some(it.account) && is_closed(it.account));
         require(!reopens, Invalid::OtherBook)?;
         require(self.height >= body.valid_from.unwrap_or(0), Invalid::NotYetValid)?;
+        self.check_paid_out(transfer)?;
         let has_memo =
             body.view().has_old_memo(|output| spent.iter().any(|it| it.address == output.address));
         require(self.version < 3 || !has_memo, Invalid::OldMemo)

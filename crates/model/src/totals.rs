@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::{Asset, AssetTotals, Header};
+use headwater_format::{Asset, AssetTotals, Beginning, Header};
 
 /// `Key` names an owner who is no member.
 #[derive(Debug, Clone, Copy)]
@@ -63,6 +63,19 @@ impl<Key: Ord + Copy> Totals<Key> {
     pub fn count_withdrawal(&mut self, (asset, amount): (Asset, u64)) {
         self.withdrawals += 1;
         self.of(asset).withdrawn += u128::from(amount);
+    }
+
+    /// For a stay. `places` has each member's next one, if it stays.
+    pub fn pay_out(&mut self, places: &[Option<usize>], beginning: &Beginning) {
+        self.deposits += beginning.refunds;
+        beginning.refunded.iter().for_each(|(asset, sum)| self.of(asset).deposited += sum);
+        self.others.clear();
+        for sums in self.assets.values_mut() {
+            let mut places = places.iter();
+            sums.member_totals.retain(|_| places.next().is_some_and(Option::is_some));
+            let kept: u128 = sums.member_totals.iter().map(|&it| u128::from(it)).sum();
+            (sums.other_total, sums.withdrawn) = (0, sums.deposited - kept);
+        }
     }
 
     pub fn are_those_of(&self, header: &Header) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{HeadAsset, Manifest, PublicKey, SecretKey, ViewQuery};
+use headwater_format::{HeadAsset, KnownManifest, Manifest, PublicKey, SecretKey, ViewQuery};
 use headwater_guard::dearer;
 use headwater_head::{Event, Incarnation, NodeKeys};
 use headwater_ledger_net::LedgerClient;
@@ -68,6 +68,13 @@ impl Membership {
         self.manifest.send_replace(known.clone());
         self.expect(known);
         self.choose_head_keys();
+    }
+
+    /// The settings may have a manifest of a life before the log's, under which undone rounds still verify.
+    pub fn enter(&self, life: &Manifest) {
+        let mut known = KnownManifest::given(Manifest::clone(&self.manifest.borrow()));
+        known.enter(life);
+        self.set(known.newest().clone());
     }
 
     pub fn expect(&self, agreed: Arc<Manifest>) {
@@ -280,7 +287,7 @@ pub fn joiners_condition(
             if is_announced.load(Relaxed) {
                 return Ok(());
             }
-            let head = ledger.head(seat.head_id()).await.context("the main ledger")?;
+            let head = ledger.head(seat.life()).await.context("the main ledger")?;
             if head.is_some_and(|it| it.newest_manifest().includes(seat)) {
                 is_announced.store(true, Relaxed);
                 return Ok(());
@@ -294,7 +301,7 @@ pub fn joiners_condition(
 }
 
 async fn require_reserve(ledger: &LedgerClient, next: &Manifest, fuel: PublicKey) -> Result<()> {
-    let query = ViewQuery { head: next.head_id(), fuel, events_after: u64::MAX, known_final: None };
+    let query = ViewQuery { head: next.life(), fuel, events_after: u64::MAX, known_final: None };
     let view = ledger.view(&query, None).await.context("the main ledger")?;
     ensure!(
         headwater_guard::Guard::has_reserve_for(&view, next),

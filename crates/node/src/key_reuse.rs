@@ -92,7 +92,8 @@ async fn find_reuse(
         for (role, key) in [("head", keys.head), ("fuel", keys.fuel)] {
             let heads = soon(patience, ledger.heads_served_by(key)).await?;
             let Some(&other) = heads.iter().find(|&&head| head != own) else { continue };
-            let on_ledger = soon(patience, ledger.head(own)).await?.map(|it| it.newest_manifest());
+            let on_ledger =
+                soon(patience, ledger.head(manifest.life())).await?.map(|it| it.newest_manifest());
             let mut cards = on_ledger.iter().flat_map(|it| &it.at(manifest.edition()).members);
             if !cards.any(|card| [card.keys.head, card.keys.fuel].contains(&key)) {
                 return Ok(Some(Reuse { member, role, other }));

@@ -14,7 +14,6 @@ mod key_reuse;
 mod ledger;
 mod link;
 mod log_writer;
-mod merging;
 mod node;
 mod opening;
 mod patience;

@@ -25,7 +25,7 @@ use tracing::info;
 
 use crate::amending::{Membership, Preparer};
 use crate::checks::Checks;
-use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Inputs, Outlets};
+use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Inputs, Outlets, Vigil};
 use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, fill_from_aside, use_bucket};
@@ -34,7 +34,7 @@ use crate::log_writer::{LogWriter, Tray};
 use crate::second_look::Folder;
 use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
-use crate::upgrading::{Upgrader, release};
+use crate::upgrading::{Upgrader, release, unpack};
 use crate::waiting_member::WaitingMember;
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, saved_note, storage, tower};
 
@@ -162,13 +162,16 @@ async fn start(
 
     let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
+    tokio::spawn(blocking(crate::link::seed_randomness));
+    let inherited = unpack(&config.data, manifest.clone());
     let opening = blocking({
         let (config, membership, inputs) = (config.clone(), membership.clone(), inputs.clone());
+        let funds = seat.members[member].keys.funds;
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
             let manifest = membership.manifest.borrow().clone();
             let (kit_file, certificate) = KitFile::open(&config.data, membership, is_needed)?;
-            anyhow::Ok((kit_file, storage::open(&config, &manifest, certificate, inputs)?))
+            anyhow::Ok((kit_file, storage::open(&config, &manifest, &funds, certificate, inputs)?))
         }
     });
     let mut waiting = WaitingMember {
@@ -183,6 +186,7 @@ async fn start(
     let (kit_file, stored) =
         crate::opening::serve_meanwhile(&server, &mut waiting, opening).await?;
     let order = waiting.order;
+    stored.summary.life.iter().for_each(|life| membership.enter(&life.manifest()));
     let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
     if let Some(bucket) = bucket {
         use_bucket(
@@ -238,7 +242,12 @@ async fn start(
         }
         Some((group, listener)) => {
             let keys = membership.mate_keys.subscribe();
-            let identity = MateIdentity::new(head, group.name.clone(), keys, ledger.clone())?;
+            let identity = MateIdentity::new(
+                stored.summary.life_of(head),
+                group.name.clone(),
+                keys,
+                ledger.clone(),
+            )?;
             peers.report_knocks(inputs.clone());
             let beats = beats.insert(Beats::start()?).clone();
             let links = link_to_mates(identity, listener, beats, nodes.clone(), inputs.clone());
@@ -250,10 +259,18 @@ async fn start(
         }
     };
 
+    inherited.into_iter().for_each(|state| core.member().inherit(state));
     if let Some(keys) = next_keys {
         core.handle(
             now,
             headwater_group::Event::Member(headwater_head::Event::Keys(Box::new(keys))),
+        );
+    }
+
+    if let Some(first) = Image::heard() {
+        core.handle(
+            now,
+            headwater_group::Event::Member(headwater_head::Event::HeardStayers { first }),
         );
     }
 
@@ -269,6 +286,7 @@ async fn start(
         membership.clone(),
         nodes,
         calls.clone(),
+        inputs.clone(),
         ledger.clone(),
     );
     let outlets = Outlets {
@@ -277,9 +295,11 @@ async fn start(
         peers,
         stages: Stages::new(),
         checks: Checks::new(config.cores),
+        vigil: Vigil::new(config.cores),
         db: stored.db.clone(),
         pools,
         saved: watch::Sender::new(0),
+        running: watch::Sender::new(()),
         queries: watch::Sender::new(None),
         offers: Offers::start(&ledger),
         to_tower: watch::Sender::default(),
@@ -305,7 +325,8 @@ async fn start(
     }
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
-    let note = tokio::spawn(saved_note::keep_fresh(config.data.clone(), outlets.saved.subscribe()));
+    let (saves, running) = (outlets.saved.subscribe(), outlets.running.subscribe());
+    let note = tokio::spawn(saved_note::keep_fresh(config.data.clone(), saves, running));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
     let (seats, first) = (membership.clone(), seat.members[member].keys);
     let shares_fuel_key = watch_fuel_key(&ledger, head, move || {
@@ -333,6 +354,7 @@ async fn start(
         cursor_key,
         data_dir: config.data.clone(),
         stages: outlets.stages.totals(),
+        saved_transfers: outlets.stages.saved_transfers(),
         link_bytes_sent: &crate::link::SENT_BYTES,
     };
     tokio::spawn(crate::payout::write_once_settled(
@@ -356,6 +378,8 @@ async fn start(
             })
             .await?;
         let successor = successor.or_else(|| driver.must_start_again().then(Image::own));
+
+        let successor = successor.map(|it| it.having_heard(driver.heard_stayers));
 
         info!("stopping");
         // In an upgrade all nodes stop at once, so none could take over, or help to answer.

@@ -23,9 +23,11 @@ const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 pub fn open_store(config: &Config, head: HeadId) -> io::Result<(Log, Database, Summary)> {
     let (mut limits, mut patience) = (StoreConfig::default(), Patience::default());
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
+    let is_staged = headwater_release::Program::started_as().is_some();
+    let open = if is_staged { headwater_store::open_as_staged } else { headwater_store::open };
     loop {
         let disk = disk(&config.data, config.testing.as_ref());
-        match disk.and_then(|disk| headwater_store::open(disk, head, limits)) {
+        match disk.and_then(|disk| open(disk, head, limits)) {
             Err(error) if !is_a_mistake(&error) => {
                 patience.wait_after(&config.data, Some(&error), || true);
             }

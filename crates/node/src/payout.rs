@@ -1,4 +1,4 @@
-//! Writes the member's payout by account into the data folder, once the head has settled.
+//! Writes the member's payout by account into the data folder, once the main ledger has paid it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use headwater_files::Payout;
 use headwater_format::{Address, Asset, Entry, EntryId, PublicKey, Unit};
-use headwater_head::{Condition, ReadValue, Reply, Request};
+use headwater_head::{ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
+use headwater_ledger_net::HeadStatus;
 use headwater_server::{Backend, Call};
 use headwater_threads::blocking;
 use tokio::sync::oneshot;
@@ -18,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const PAGE_ACCOUNTS: usize = 1000;
 
 pub async fn write_once_settled(backend: Backend, owner: PublicKey) {
-    while !matches!(ask(&backend, Request::Status).await, Ok(Reply::Status(it)) if it.condition == Condition::Settled)
+    while !matches!(ask(&backend, Request::Status).await, Ok(Reply::Status(it)) if it.condition.has_ended())
     {
         sleep(jittered(CHECK_INTERVAL)).await;
     }
@@ -30,8 +31,12 @@ pub async fn write_once_settled(backend: Backend, owner: PublicKey) {
 }
 
 async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
-    let head = backend.manifest().head_id();
-    let settled = backend.ledger.head(head).await?.filter(|it| it.settled_height.is_some());
+    let life = backend.manifest().life();
+    let is_paid = |it: &HeadStatus| {
+        it.settled_height.is_some()
+            || it.lives.as_ref().is_some_and(|it| it.ending_of(life).is_some())
+    };
+    let settled = backend.ledger.head(life).await?.filter(is_paid);
     let Some(settled) = settled else { bail!("the ledger does not show the head as settled") };
     // A firm that has left is paid by a page, as any other owner is.
     let Some(member) = settled.manifest.member_funded_by(&owner) else { return Ok(()) };
@@ -63,7 +68,7 @@ async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
         snapshot: header.number,
         accounts,
         total: Entry { amount, address: Address::owner_only(owner), asset },
-        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member, asset)),
+        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(life, member, asset)),
         unit: unit.unless_coin(),
     };
     let path = backend.data_dir.join(Payout::file_name(payout.unit.as_ref().map(|it| &*it.code)));

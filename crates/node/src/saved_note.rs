@@ -15,8 +15,13 @@ const FILE: &str = "saved-through";
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Ends with the driver, after a last note.
-pub async fn keep_fresh(data: PathBuf, mut saved: watch::Receiver<u64>) {
+/// Ends with the driver, after a last note. Between notes it watches only `running`, which never
+/// changes, as `saved` would wake it at every step.
+pub async fn keep_fresh(
+    data: PathBuf,
+    mut saved: watch::Receiver<u64>,
+    mut running: watch::Receiver<()>,
+) {
     let mut noted = 0;
     while let Ok(number) = saved.wait_for(|&it| it != noted).await.map(|it| *it) {
         let path = data.join(FILE);
@@ -24,7 +29,7 @@ pub async fn keep_fresh(data: PathBuf, mut saved: watch::Receiver<u64>) {
         if blocking(move || write(&path, number)).await.is_ok() {
             noted = number;
         }
-        let has_ended = timeout(jittered(WRITE_INTERVAL), saved.wait_for(|_| false)).await.is_ok();
+        let has_ended = timeout(jittered(WRITE_INTERVAL), running.changed()).await.is_ok();
         if has_ended && noted != number {
             return;
         }
@@ -50,10 +55,12 @@ pub async fn read(data: &Path) -> u64 {
 #[tokio::test]
 async fn the_last_number_is_noted_at_a_stop_even_if_a_settlement_has_lowered_it() {
     let (data, saved) = (tempfile::tempdir().unwrap(), watch::Sender::new(9));
-    let keeping = tokio::spawn(keep_fresh(data.path().into(), saved.subscribe()));
+    let running = watch::Sender::new(());
+    let keeping =
+        tokio::spawn(keep_fresh(data.path().into(), saved.subscribe(), running.subscribe()));
     assert_eq!(read(data.path()).await, 9);
     saved.send_replace(7);
-    drop(saved);
+    drop((saved, running));
     keeping.await.unwrap();
     assert_eq!(read(data.path()).await, 7);
 }

@@ -1,6 +1,9 @@
-//! Where a round's time goes at this member, for the status and for `headwater bench`.
+//! Where a round's time goes at this member, for the status and for `headwater bench`, and how much
+//! the rounds have saved, for admission.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use headwater_head::{Effect, Event, Message};
 use headwater_server::StageTime;
@@ -47,6 +50,9 @@ pub struct Stages {
     /// Chosen rounds, each after its place in the log.
     unsynced: VecDeque<(u64, u64)>,
     totals: watch::Sender<Vec<StageTime>>,
+    /// The last rounds that have run, each with how many transfers it applied.
+    unsaved: VecDeque<(u64, u32)>,
+    saved_transfers: Arc<AtomicUsize>,
 }
 
 impl Stages {
@@ -55,7 +61,12 @@ impl Stages {
             STAGES.map(|(name, ..)| StageTime { stage: name.into(), rounds: 0, total_us: 0 });
         let (rounds, totals) =
             (vec![<_>::default(); ROUNDS as usize], watch::Sender::new(none.into()));
-        Self { rounds, appended: 0, unsynced: VecDeque::new(), totals }
+        let (unsynced, unsaved, saved_transfers) = Default::default();
+        Self { rounds, appended: 0, unsynced, totals, unsaved, saved_transfers }
+    }
+
+    pub fn saved_transfers(&self) -> Arc<AtomicUsize> {
+        self.saved_transfers.clone()
     }
 
     pub fn totals(&self) -> watch::Receiver<Vec<StageTime>> {
@@ -91,8 +102,20 @@ impl Stages {
                 self.unsynced.push_back((self.appended, round));
                 self.mark(round, Chosen);
             }
-            Effect::Executed(round) => self.mark(round.header.number, Executed),
-            Effect::Saved(number) => self.mark(*number, Saved),
+            Effect::Executed(round) => {
+                // A member that is catching up runs any number before it saves one.
+                if self.unsaved.len() as u64 == ROUNDS {
+                    self.unsaved.pop_front();
+                }
+                self.unsaved.push_back((round.header.number, round.header.transfer_count));
+                self.mark(round.header.number, Executed);
+            }
+            Effect::Saved(number) => {
+                while let Some((_, count)) = self.unsaved.pop_front_if(|it| it.0 <= *number) {
+                    self.saved_transfers.fetch_add(count as usize, Relaxed);
+                }
+                self.mark(*number, Saved);
+            }
             _ => {}
         }
     }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_files::{Found, Readers, make_way, read_json, replace};
-use headwater_format::{Certificate, HeadId, Manifest};
+use headwater_format::{Certificate, HeadId, Manifest, PublicKey};
 use headwater_head::Event;
 use headwater_store::{Database, Log, ReadOnlyDisk, Summary, read_log_alone};
+use headwater_threads::huge_pages;
 
 use crate::driver::Inputs;
 use crate::opening::{is_a_mistake, open_store};
 use crate::{Config, history};
 
 const UPGRADE_FILE: &str = "upgraded-at";
+const LARGE_FILE_BYTES: u64 = 8 << 20;
 
 pub struct Stored {
     pub log: Log,
@@ -29,9 +31,11 @@ pub struct Stored {
 pub fn open(
     config: &Config,
     manifest: &Manifest,
+    funds: &PublicKey,
     kit_certificate: Option<Certificate>,
     inputs: Inputs,
 ) -> Result<Stored> {
+    huge_pages::allow(has_large_files(&config.data));
     let (mut log, db, mut summary) = open_store(config, manifest.head_id()).context("`data`")?;
     headwater_head::note_undecodable(&mut summary);
     if let Some(certificate) = kit_certificate.filter(|kit| kit.outranks(summary.best.as_deref())) {
@@ -43,11 +47,18 @@ pub fn open(
             None => _ = inputs.blocking_send(Event::FoundOnDisk(Arc::new(certificate)).into()),
         }
     }
+    db.stagger_parts(funds);
     let history = history::spawn(&db, &config.history);
     // What the start has read may not be durable yet, so the member must hear this before it signs.
     let failure = log.append(&[]).err().map(|error| Event::LogFailed(error.to_string()));
     let has_log_failed = failure.map(|event| inputs.blocking_send(event.into()).ok()).is_some();
     Ok(Stored { log, has_log_failed, history, db, summary })
+}
+
+/// Of its log or its checkpoints. A start then has much to read, and may have a large state to build.
+fn has_large_files(data: &Path) -> bool {
+    let files = std::fs::read_dir(data).into_iter().flatten().flatten();
+    files.filter_map(|it| it.metadata().ok()).any(|it| it.len() >= LARGE_FILE_BYTES)
 }
 
 /// Other errors may come from the running node, which removes files.

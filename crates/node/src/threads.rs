@@ -22,6 +22,7 @@ pub struct Threads {
 
 #[derive(Clone)]
 pub struct Pools {
+    /// Reads of the state, and other work that is no check of transfers.
     pub compute: Pool,
     /// The helpers of the thread that votes. Apart, so that each stays warm on one core.
     pub checks: Pool,
@@ -40,7 +41,7 @@ impl Threads {
         network.worker_threads(cores.div_ceil(2)).thread_name("network");
         let pools = Pools {
             compute: Pool::new("compute", cores),
-            checks: Pool::new("checks", (cores - 1).max(1)),
+            checks: Pool::new("checks", cores),
             execute: Pool::new("execute", 1),
             intake: Pool::new("intake", 1),
             disk: Pool::new("disk", DISK_THREADS),

@@ -128,7 +128,7 @@ impl Tickets {
 mod tests {
     use std::time::Instant;
 
-    use headwater_server::Admission;
+    use headwater_server::{Admission, Saved};
 
     use super::*;
 
@@ -139,7 +139,7 @@ mod tests {
         let admission = Admission::new(tuning, now);
         let (answers, mut received) = mpsc::unbounded_channel();
         for resend in 0..5 {
-            let seats = admission.admit([0].into_iter(), false, 0, now);
+            let seats = admission.admit([0].into_iter(), false, Saved::default(), now);
             assert_eq!(seats.count(), 1, "resend {resend} is told `busy`");
             let (transfers, answers) = (vec![(resend, Default::default())], answers.clone());
             tickets.admit(Call::Submit { transfers, answers, sender: Default::default(), seats });
@@ -157,7 +157,8 @@ mod tests {
         let mut submit = |tags: &[u64]| {
             let (answers, received) = mpsc::unbounded_channel();
             let transfers = tags.iter().map(|&tag| (tag, Default::default())).collect();
-            let seats = admission.admit(tags.iter().map(|_| 0), false, 0, Instant::now());
+            let seats =
+                admission.admit(tags.iter().map(|_| 0), false, Saved::default(), Instant::now());
             tickets.admit(Call::Submit { transfers, answers, sender: Default::default(), seats });
             received
         };

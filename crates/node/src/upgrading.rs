@@ -3,6 +3,8 @@
 //! It goes on beside the rounds, and so also in a head that is stalled. A node that missed the switch
 //! finds out by asking, or is told, as it may be able to dial nobody. See `journal/decisions/staged-upgrades.md`.
 
+mod packing;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,13 +16,16 @@ use headwater_format::{Hash, Manifest};
 use headwater_head::Request;
 use headwater_ledger_net::LedgerClient;
 use headwater_release::words::{Agreement, Call, Question, Reply};
-use headwater_release::{Duty, Image, Release, Staged, Staging};
+use headwater_release::{Duty, Image, PartingState, Release, Staged, Staging};
 use headwater_server::UpgradeStatus;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use self::packing::Packed;
+pub use self::packing::unpack;
 use crate::Config;
 use crate::amending::Membership;
+use crate::driver::Inputs;
 use crate::group::Nodes;
 use crate::link::{ReleaseCall, spoken_version};
 
@@ -48,6 +53,7 @@ pub struct Upgrader {
     membership: Arc<Membership>,
     nodes: watch::Receiver<Nodes>,
     member: mpsc::Sender<headwater_server::Call>,
+    inputs: Inputs,
     ledger: LedgerClient,
     status: watch::Sender<Option<UpgradeStatus>>,
     /// The last question about a later release that this node lacks, and when it came.
@@ -57,6 +63,10 @@ pub struct Upgrader {
     missed: watch::Sender<Option<String>>,
     /// Where each member last answered. Its group's other nodes would take a call for a knock.
     answered: watch::Sender<BTreeMap<usize, String>>,
+    packed: watch::Sender<Packed>,
+    state: watch::Sender<Option<PartingState>>,
+    heeding: Arc<Mutex<()>>,
+    is_going: watch::Sender<bool>,
 }
 
 impl Upgrader {
@@ -66,21 +76,28 @@ impl Upgrader {
         membership: Arc<Membership>,
         nodes: watch::Receiver<Nodes>,
         member: mpsc::Sender<headwater_server::Call>,
+        inputs: Inputs,
         ledger: LedgerClient,
     ) -> Arc<Self> {
-        let (status, asked, awaited, missed, answered) = Default::default();
+        let (status, asked, awaited, missed, answered, packed, state, heeding, is_going) =
+            Default::default();
         Arc::new(Self {
             staging,
             config,
             membership,
             nodes,
             member,
+            inputs,
             ledger,
             status,
             asked,
             awaited,
             missed,
             answered,
+            packed,
+            state,
+            heeding,
+            is_going,
         })
     }
 
@@ -97,12 +114,13 @@ impl Upgrader {
                     }
                     Call::Switch(agreement) => {
                         caller.answer(&Reply::default()).await;
-                        this.heed(agreement).await;
+                        this.heed(agreement, false);
                     }
                 }
             }
         });
         tokio::spawn(self.clone().keep_asking());
+        tokio::spawn(self.clone().keep_packing());
         tokio::spawn(self.clone().keep_telling());
         let this = self.clone();
         tokio::spawn(self.staging.clone().serve_probation(move || this.clone().duty()));
@@ -119,22 +137,23 @@ impl Upgrader {
 
     /// Completes once this process is to give way, and the others have been told.
     pub async fn successor(&self) -> Image {
-        let program = self.staging.successor().await;
-        let _ = timeout(TELL_PATIENCE, self.tell(|_| true, |_| true)).await;
-        program
+        let _ = self.is_going.subscribe().wait_for(|it| *it).await;
+        self.staging.successor().await.starting_from(self.state.borrow().clone())
     }
 
     async fn keep_asking(self: Arc<Self>) {
+        let mut packed = self.packed.subscribe();
         loop {
+            let may_switch = *packed.borrow_and_update() == Packed::All;
             let status = match self.staging.staged() {
-                Some(staged) => Some(self.ask_all(staged).await),
+                Some(staged) => Some(self.ask_all(staged, may_switch).await),
                 None => None,
             };
             self.status.send_replace(status);
             let asked = self.asked.borrow().clone().filter(|(_, at)| at.elapsed() < ASKED_FOR);
             let awaited = asked.map(|it| it.0.release).filter(|it| !self.staging.has(it));
             self.awaited.send_replace(awaited);
-            sleep(ASK_GAP).await;
+            let _ = timeout(ASK_GAP, packed.wait_for(|it| *it == Packed::All && !may_switch)).await;
         }
     }
 
@@ -170,22 +189,30 @@ impl Upgrader {
             {
                 // Nobody heeds it once members or keys have changed.
                 if !agreement.is_by(&self.membership.seat()) {
-                    self.gather(self.question(own.clone()), async { true }).await;
+                    self.heed(
+                        self.gather(self.question(own.clone()), async { true }).await.0,
+                        true,
+                    );
                 }
                 let status = self.member_status().await?;
                 let nodes = status.group.iter().flat_map(|group| &group.nodes);
                 let away = Vec::from_iter(nodes.filter(|it| it.role == NodeRole::Unreachable));
                 let is_away = |name: &str| turn == 0 || away.iter().any(|it| it.name == name);
-                self.tell(|member| turn == 0 || status.unreachable.contains(&member), is_away)
-                    .await;
+                let is_behind = |member| turn == 0 || status.unreachable.contains(&member);
+                self.tell(self.staging.agreement().unwrap_or(agreement), is_behind, is_away).await;
             }
             sleep(TELL_GAP).await;
         }
     }
 
     /// Passes the agreement on to those peers and mates, and to the watchtower.
-    async fn tell(&self, is_peer: impl Fn(usize) -> bool, is_mate: impl Fn(&str) -> bool) {
-        let Some(call) = &self.staging.agreement().map(Call::Switch) else { return };
+    async fn tell(
+        &self,
+        agreement: Agreement,
+        is_peer: impl Fn(usize) -> bool,
+        is_mate: impl Fn(&str) -> bool,
+    ) {
+        let call = &Call::Switch(agreement);
         let peers = self.membership.addresses.borrow().clone();
         let peers = peers.into_iter().filter(|it| is_peer(it.0)).flat_map(|it| it.1);
         let mates = self.mates().into_iter().filter(|it| is_mate(&it.0)).map(|it| it.1);
@@ -200,9 +227,8 @@ impl Upgrader {
         let is_closed = ledger.window_blocks_left.or(ledger.paid_height).is_some();
         Some(Duty {
             height: ledger.height,
-            is_loaded: !lanes.is_empty() || condition == Condition::Settled,
-            is_closing: condition == Condition::Closing
-                || (is_closed && condition != Condition::Settled),
+            is_loaded: !lanes.is_empty() || condition.has_ended(),
+            is_closing: condition == Condition::Closing || (is_closed && !condition.has_ended()),
         })
     }
 
@@ -210,7 +236,11 @@ impl Upgrader {
         Question { head: self.manifest().head_id(), release, nonce: Hash(rand::random()) }
     }
 
-    async fn ask_all(&self, Staged { release, flaw }: Staged) -> UpgradeStatus {
+    async fn ask_all(
+        self: &Arc<Self>,
+        Staged { release, flaw }: Staged,
+        may_switch: bool,
+    ) -> UpgradeStatus {
         let question = self.question(release.to_string());
         let mut obstacle = flaw.map(|why| format!("the staged program cannot be used, as {why}"));
         let is_ready = async {
@@ -218,12 +248,19 @@ impl Upgrader {
             obstacle = obstacle.take().or(unready.map(|why| format!("{why:#}")));
             obstacle.is_none()
         };
-        let waiting_for = self.gather(question.clone(), is_ready).await;
+        let (agreement, waiting_for) = self.gather(question.clone(), is_ready).await;
+        if may_switch {
+            self.heed(agreement, true);
+        }
         UpgradeStatus { release: question.release, waiting_for, obstacle }
     }
 
-    /// Asks every member, and heeds the agreement if all say yes. Returns those that do not.
-    async fn gather(&self, question: Question, is_ready: impl Future<Output = bool>) -> Vec<usize> {
+    /// Asks every member. Returns the yeses, and the members that give none.
+    async fn gather(
+        self: &Arc<Self>,
+        question: Question,
+        is_ready: impl Future<Output = bool>,
+    ) -> (Agreement, Vec<usize>) {
         let (seat, call) = (self.membership.seat(), &Call::Ask(question.clone()));
         let key = self.membership.head_keys.borrow().clone().remove(0);
         let me = seat.member_of(&key.public());
@@ -244,12 +281,11 @@ impl Upgrader {
                 None => waiting_for.push(member),
             }
         }
-        self.heed(Agreement { question, signatures }).await;
-        waiting_for
+        (Agreement { question, signatures }, waiting_for)
     }
 
     /// Fails unless the rest of this member could go over too.
-    async fn require_ready(&self, question: &Question) -> Result<()> {
+    async fn require_ready(self: &Arc<Self>, question: &Question) -> Result<()> {
         let (key, call) =
             (self.membership.head_keys.borrow().clone()[0].public(), &Call::Ask(question.clone()));
         let ask = async |(name, address): (String, String)| {
@@ -292,7 +328,7 @@ impl Upgrader {
         }
     }
 
-    async fn ask_member(&self, member: usize, call: &Call) -> Reply {
+    async fn ask_member(self: &Arc<Self>, member: usize, call: &Call) -> Reply {
         let all = self.membership.addresses.borrow().get(&member).cloned().unwrap_or_default();
         let last = self.answered.borrow().get(&member).filter(|it| all.contains(it)).cloned();
         for addresses in [Vec::from_iter(last), all].into_iter().filter(|it| !it.is_empty()) {
@@ -307,10 +343,10 @@ impl Upgrader {
         Reply::default()
     }
 
-    async fn ask(&self, address: &str, call: &Call) -> Result<Reply> {
+    async fn ask(self: &Arc<Self>, address: &str, call: &Call) -> Result<Reply> {
         let mut reply = ReleaseCall::make(address, call).await?;
         if let Some(agreement) = reply.agreement.take() {
-            self.heed(agreement).await;
+            self.heed(agreement, false);
         }
         Ok(reply)
     }
@@ -318,6 +354,9 @@ impl Upgrader {
     fn reply_to(&self, question: &Question) -> Reply {
         if question.head != self.manifest().head_id() {
             return Reply::default();
+        }
+        if let Some(reply) = self.reply_on_packing(question) {
+            return reply;
         }
         let (keys, release) = (self.membership.head_keys.borrow().clone(), &question.release);
         let is_ready = |it: &UpgradeStatus| it.release == *release && it.obstacle.is_none();
@@ -334,7 +373,7 @@ impl Upgrader {
     }
 
     /// An agreement needs every present member, or former ones could split the head.
-    async fn heed(&self, agreement: Agreement) {
+    fn heed(self: &Arc<Self>, agreement: Agreement, has_gathered: bool) {
         let (seat, release) = (self.membership.seat(), agreement.question.release.clone());
         let is_later = agreement.is_after(&self.staging.own);
         let is_renewal = self
@@ -347,14 +386,40 @@ impl Upgrader {
         if seat.editions().any(|manifest| agreement.is_by(manifest)) {
             self.missed.send_replace(Some(release.clone()));
         }
-        let heeded = match agreement.is_by(&seat) {
-            true if is_later => self.staging.switch(agreement).await,
-            true => self.staging.renew(agreement).await,
-            false => Ok(()),
+        // Anyone can repeat an agreement, so one at a time is acted on.
+        let alone = self.heeding.clone().try_lock_owned().ok();
+        let Some(alone) = alone.filter(|_| agreement.is_by(&seat)) else { return };
+        let this = self.clone();
+        tokio::spawn(async move {
+            let heeded = match is_later {
+                true => this.switch(agreement, has_gathered).await,
+                false => this.staging.renew(agreement).await,
+            };
+            if let Err(why) = heeded {
+                tracing::error!(
+                    "this node cannot follow the agreement on release {release}: {why:#}"
+                );
+            }
+            drop(alone);
+        });
+    }
+
+    /// The others are told first, as the head stalls from the first node's stop until the last one's
+    /// start. Whoever has gathered the agreement tells the peers.
+    async fn switch(&self, agreement: Agreement, has_gathered: bool) -> Result<()> {
+        let telling = async {
+            if self.staging.has(&agreement.question.release) {
+                let tell = self.tell(agreement.clone(), |_| has_gathered, |_| true);
+                let _ = timeout(TELL_PATIENCE, tell).await;
+            }
         };
-        if let Err(why) = heeded {
-            tracing::error!("this node cannot follow the agreement on release {release}: {why:#}");
-        }
+        tokio::join!(telling, self.staging.switch(agreement.clone())).1?;
+        self.is_going.send_replace(true);
+        Ok(())
+    }
+
+    fn place(&self) -> Option<usize> {
+        self.membership.seat().member_of(&self.membership.head_keys.borrow()[0].public())
     }
 
     async fn call_tower(&self, call: &Call) -> Result<()> {

@@ -17,7 +17,7 @@ use headwater_head::{
 use headwater_http::Server;
 use headwater_ledger_net::{LedgerClient, Offers, Polls, Stamp};
 use headwater_server::{Backend, Call};
-use headwater_store::{Database, FakeDisk, StoreConfig};
+use headwater_store::{Database, FakeDisk, NextLife, Record, StoreConfig, Summary};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -45,7 +45,7 @@ impl WaitingMember<'_> {
     /// Until it is dropped.
     pub async fn serve(&mut self, server: &Server, refusal: &'static str) -> Result<Infallible> {
         let (folder, config) = (self.folder, self.config);
-        let (core, db) = self.empty_member()?;
+        let (core, db) = self.empty_member(None)?;
         let ledger = self.ledger.expecting(Stamp::known_from(&folder.manifest, None));
         let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
         let manifest = watch::Sender::new(folder.manifest.clone());
@@ -68,6 +68,7 @@ impl WaitingMember<'_> {
             cores: config.cores,
             cursor_key: rand::random(),
             data_dir: config.data.clone(),
+            saved_transfers: Default::default(),
             link_bytes_sent: &crate::link::SENT_BYTES,
             stages: watch::channel(Vec::new()).1,
         };
@@ -88,10 +89,11 @@ impl WaitingMember<'_> {
     }
 
     /// Its store is in memory, and stays empty.
-    fn empty_member(&self) -> Result<(Member, Database)> {
+    fn empty_member(&self, life: Option<Arc<NextLife>>) -> Result<(Member, Database)> {
         let (manifest, now) = (&self.folder.manifest, clock::now());
         let (disk, head) = (Arc::new(FakeDisk::new(0)), manifest.head_id());
         let (_, db, summary) = headwater_store::open(disk, head, StoreConfig::default())?;
+        let summary = Summary { best: life.as_ref().map(|it| it.first.clone()), life, ..summary };
         let config = headwater_head::Config {
             manifest: (**manifest).clone(),
             head_key: self.keys.head.clone(),
@@ -145,7 +147,7 @@ impl WaitingMember<'_> {
         let mut noted = timeout(NOTE_PATIENCE, &mut note).await.ok();
         let (mut tickets, mut orders) = (Tickets::default(), std::collections::HashMap::new());
         loop {
-            let mut events = Vec::new();
+            let (mut events, mut next_life) = (Vec::new(), None);
             for effect in core.poll(clock::now()) {
                 match effect {
                     Effect::Reply { ticket, mut reply } => {
@@ -167,10 +169,20 @@ impl WaitingMember<'_> {
                     Effect::Run(job) if matches!(job.kind(), JobKind::Quick | JobKind::Compute) => {
                         events.push(Event::Done(job.run(db)));
                     }
+                    Effect::Append(Record::NextLife(life)) => next_life = Some(life),
                     Effect::Follow(query) => _ = queries.send_replace(Some(query)),
                     Effect::Manifest { known, .. } => _ = manifest.send_replace(known),
                     _ => {}
                 }
+            }
+            // With no log to take it there, it would close a life that has ended.
+            if let Some(Ok((next, _))) = next_life.map(|life| self.empty_member(Some(life))) {
+                core = next;
+                best.mark_changed();
+                let order =
+                    self.order.clone().map(|request| Event::Request { ticket: u64::MAX, request });
+                order.into_iter().for_each(|it| core.handle(clock::now(), it));
+                continue;
             }
             if events.is_empty() {
                 let idle = core.wake_at_us().saturating_sub(clock::mono_us());

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_client::api::{Condition, ErrorCode, Membership};
-use headwater_client::{Client, Error};
+use headwater_client::api::{ErrorCode, Membership};
+use headwater_client::{Client, Error, ShownManifest};
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{AppliedRound, BadReceipt, Header, Manifest, encoded_len};
@@ -36,6 +36,8 @@ pub struct Archiver {
     chain: Chain,
     /// The reader's own manifest, which may be later than the archive's.
     trusted: Option<Manifest>,
+    /// It goes on only in lives that its firm has agreed to.
+    is_own_member: bool,
     /// What leads to the settlement, or to a certificate of all present members.
     lineage: Lineage,
     /// No later round is written, as it is only certified so far, perhaps by former keys.
@@ -103,6 +105,7 @@ impl Archiver {
             ledger,
             archive,
             trusted,
+            is_own_member: false,
             lineage: Lineage::new(head),
             proven_saved: chain.after(),
             settled: None,
@@ -115,9 +118,15 @@ impl Archiver {
         })
     }
 
+    /// It then follows the member through each stay. Otherwise that takes a `trusted` manifest.
+    pub fn at_own_member(self, is_own_member: bool) -> Self {
+        Self { is_own_member, ..self }
+    }
+
     /// Takes all that was saved before the call. If the member cannot tell what that is, it takes
     /// what there is, and fails. Cancel-safe.
     pub async fn catch_up(&mut self) -> Result<()> {
+        self.follow_stays().await?;
         self.settled = settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
         let has_settled = self.follow_once().await?;
         if !has_settled
@@ -201,7 +210,10 @@ impl Archiver {
     /// True once the head has settled.
     async fn follow_once(&mut self) -> Result<bool> {
         let status = self.client.status().await?.member;
-        let is_settled = status.condition == Condition::Settled;
+        if status.edition > self.archive.manifest().edition() {
+            self.follow_stays().await?;
+        }
+        let is_settled = status.condition.has_ended();
         if let Some(last) = self.archive.settled_on() {
             ensure!(
                 is_settled || status.saved <= last,
@@ -278,7 +290,7 @@ impl Archiver {
 
     /// False if the member had nothing more.
     async fn take_more(&mut self, waits: bool) -> Result<bool> {
-        let rounds = match fetch_rounds(&self.client, self.chain.after(), None, waits).await {
+        let mut rounds = match fetch_rounds(&self.client, self.chain.after(), None, waits).await {
             Err(Error::Api(error)) if error.code == ErrorCode::Pruned => {
                 let is_new = self.archive.snapshots().is_none();
                 let Some(first) =
@@ -296,7 +308,27 @@ impl Archiver {
             fetched => fetched?,
         };
         if rounds.last().is_some_and(|it| it.header.edition() > self.archive.manifest().edition()) {
+            let next = self.follow_stays().await?;
             self.follow_amendments(&rounds).await?;
+            if let Some(last) =
+                next.filter(|it| rounds.iter().any(|round| round.header.number > *it))
+            {
+                let is_old =
+                    |it: &AppliedRound| it.header.number <= last && it.certificate.is_some();
+                rounds.truncate(rounds.iter().rposition(is_old).map_or(0, |at| at + 1));
+                if rounds.is_empty() {
+                    self.settled =
+                        settled_header((self.archive.manifest(), self.ledger.as_ref())).await?;
+                    let end = self.settled.as_ref().map(Header::reference);
+                    if end.is_some() && self.chain.last().map(Header::reference) == end {
+                        self.proven_saved = self.chain.after();
+                    }
+                    bail!(
+                        "the head has gone on after a stay on snapshot {last}: give the manifest that \
+                         `headwater amend fetch` writes, or add --own-member if this member is your own"
+                    );
+                }
+            }
         }
         self.chain.extend(&rounds).context("the member sent false history")?;
         let has_moved = !rounds.is_empty();
@@ -338,6 +370,33 @@ impl Archiver {
             last.number
         );
         Ok(true)
+    }
+
+    /// Enters the life that the reader's manifest or its own member vouches for. Returns the last
+    /// snapshot before a later one that the member shows.
+    async fn follow_stays(&mut self) -> Result<Option<u64>> {
+        let (own, shown) = (self.archive.manifest(), self.client.newest_manifest().await?);
+        let vouched = match self.is_own_member {
+            true => Some(shown.clone().life_on_its_word(own)),
+            false => self.trusted.clone().map(|it| ShownManifest::from(it).life_on_its_word(own)),
+        };
+        if let Some(later) = vouched.filter(|it| it.edition() > own.edition()) {
+            // Their numbers are used again.
+            ensure!(
+                self.chain
+                    .last()
+                    .is_none_or(|it| !later.has_undone(it.edition(), || it.reference())),
+                "a stay has undone snapshot {}, which the member sent: run this again, or start a \
+                 new archive if this one has it",
+                self.chain.after()
+            );
+            self.chain.set_manifest(&later);
+            self.archive.amend(later)?;
+            self.settled = None;
+        }
+        let (own, shown) = (self.archive.manifest(), shown.on_its_word());
+        let next = shown.stays().find(|(it, _)| it.edition() > own.edition());
+        Ok(next.map(|(_, beginning)| beginning.after.number))
     }
 
     /// Takes up the manifests that the archive's own leads to, by the end of these `rounds`.

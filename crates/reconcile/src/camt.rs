@@ -109,7 +109,7 @@ impl<W: Write> Camt<W> {
             PaidOut::BeforePeriod => (self.opening_balance, balance) = (0, 0),
             PaidOut::InPeriod(settlement) => {
                 if balance != 0 {
-                    let line = ending.payout(header, balance);
+                    let line = ending.payout(balance);
                     self.line(settlement, &line, None)?;
                 }
                 (balance, last_time) = (0, time_of(settlement));

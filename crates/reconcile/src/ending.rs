@@ -1,6 +1,6 @@
 //! What a statement's last rows need to know besides its closing balance.
 
-use headwater_format::{Header, TransferId, hash_of};
+use headwater_format::{Header, LifeId, TransferId, hash_of};
 use jiff::Timestamp;
 
 use crate::holder::Holder;
@@ -34,14 +34,15 @@ pub struct Ending<'a> {
     pub paid_out: PaidOut<'a>,
     /// The settlement pays only members. Any other owner waits for its page.
     pub is_of_member: bool,
+    pub life: LifeId,
 }
 
 impl Ending<'_> {
     /// No transfer of the head makes the payout, so it has a name of its own.
-    pub fn payout(&self, header: &Header, balance: i128) -> Line {
+    pub fn payout(&self, balance: i128) -> Line {
         let (party, kind) =
             (self.holder.party(), if self.is_of_member { "paid_out" } else { "claimable" });
-        let id = TransferId(hash_of("payout", &(header.head, party)).0);
+        let id = TransferId(hash_of("payout", &(self.life, party)).0);
         Line { kind, ..Line::of_payout(id, party, balance) }
     }
 }

@@ -1,5 +1,5 @@
 //! Archives and statements. Both read whole rounds, and believe only what certificates back.
-//! `docs/reconcile.md` is the manual.
+//! `docs/build/reconcile.md` is the manual.
 
 mod anchor;
 mod archive;
@@ -18,6 +18,7 @@ mod returns;
 mod saved;
 mod source;
 mod statement;
+mod stays;
 mod table;
 mod trust;
 mod verify;

@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{Condition, Horizon, Membership};
+use headwater_client::api::{Horizon, Membership};
 use headwater_format::{Manifest, TimeWord};
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
 
 use crate::source::{CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
 use crate::statement::{Bound, ceiling_ms, timeline};
+use crate::stays::Stays;
 use crate::trust::{Trust, settlement};
 
 const ADVICE: &str =
@@ -20,11 +21,18 @@ const ADVICE: &str =
 /// the member's own view prove no such time: that takes a later snapshot, or every member's word.
 pub(crate) async fn reach(
     source: &Source,
-    manifest: &Manifest,
+    known: (&Manifest, &Stays),
     from: Option<Bound>,
     to: Option<Bound>,
 ) -> Result<(RangeInclusive<u64>, u64)> {
     let (first, mut last) = source.snapshots().await?.into_inner();
+    if let Some(end) = known.1.stop.as_ref().map(|it| it.last.number) {
+        ensure!(
+            last >= end || to.is_some() || matches!(source, Source::Archive(..)),
+            "{ADVICE}: a stay has settled the head on snapshot {end}, which this member lacks"
+        );
+        return Ok((first..=last.min(end), if last >= end { u64::MAX } else { 0 }));
+    }
     let (client, trust) = match source {
         Source::Member(client, trust) => (client, trust),
         Source::Archive(archive, _) => {
@@ -39,9 +47,9 @@ pub(crate) async fn reach(
     let wants_more = to.is_none_or(|to| matches!(to, Bound::Snapshot(number) if number > last));
     let status = client.status().await?.member;
     // A head may still settle with a firm that was leaving.
-    if status.membership == Membership::Left && status.condition != Condition::Settled {
+    if status.membership == Membership::Left && !status.condition.has_ended() {
         let has_ended = match until.map(ceiling_ms) {
-            Some(ms) => timeline(source, manifest, first..=last).await?.has_passed(ms).await?,
+            Some(ms) => timeline(source, known, first..=last).await?.has_passed(ms).await?,
             None => true,
         };
         ensure!(
@@ -56,7 +64,7 @@ pub(crate) async fn reach(
     }
     let (mut whole_until_ms, deadline) = (0, Instant::now() + CURRENT_PATIENCE);
     while let Some(time) = until
-        && !timeline(source, manifest, first..=last).await?.has_passed(ceiling_ms(time)).await?
+        && !timeline(source, known, first..=last).await?.has_passed(ceiling_ms(time)).await?
     {
         let is_far_off = Timestamp::now() + CURRENT_PATIENCE < time;
         // A word binds the members' seals, so none is asked for that is not needed.

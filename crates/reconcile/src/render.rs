@@ -213,7 +213,7 @@ impl<W: Write + Send> Sheet<W> {
     /// The payout follows the closing balance, which is the one that the members signed.
     pub(crate) fn close(&mut self, ending: Ending, header: &Header, edge: Edge) -> Result<()> {
         let (party, others) = (ending.holder.party(), -edge.others_balance);
-        let line = ending.payout(header, edge.balance);
+        let line = ending.payout(edge.balance);
         let settlement = match ending.paid_out {
             PaidOut::InPeriod(settlement) if (line.amount, others) != (0, 0) => Some(settlement),
             _ => None,
@@ -328,6 +328,7 @@ mod tests {
                 times: [None; 2],
                 paid_out: PaidOut::NotYet,
                 is_of_member: true,
+                life: header().head,
             };
             let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
             written(Format::Camt, <_>::default(), |sheet| {
@@ -363,6 +364,7 @@ mod tests {
             times: [None; 2],
             paid_out: PaidOut::NotYet,
             is_of_member: true,
+            life: header().head,
         };
         let alone = camt_of(&[line(payee)], ending);
         let with_payer = camt_of(&[line(payer), line(payee)], ending);
@@ -378,7 +380,13 @@ mod tests {
             let times = [month, month + 1].map(|it| start(it).parse().ok());
             camt_of(
                 &[],
-                Ending { holder: &holder, times, paid_out: PaidOut::NotYet, is_of_member: true },
+                Ending {
+                    holder: &holder,
+                    times,
+                    paid_out: PaidOut::NotYet,
+                    is_of_member: true,
+                    life: header().head,
+                },
             )
         });
         assert_eq!(["<FrDtTm>", "<ToDtTm>"].map(|tag| last_of(&second, tag)), [2, 3].map(start));

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::OpenOffer;
+use headwater_client::api::{Condition, OpenOffer};
 use headwater_files::SETTLEMENT_FILE;
 use headwater_format::{AppliedRound, EntryId, HeaderRef, Offered};
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 
 use crate::anchor::Anchor;
+use crate::stays::Stay;
 use crate::trust::{NEEDS_LEDGER, Settled, settled_header, settlement};
 use crate::walk::walk_named_rounds;
 use crate::{Chain, Source, Trust};
@@ -47,7 +48,7 @@ impl Source {
             );
             return Ok(true);
         };
-        let shown = ledger.settled_header(archive.manifest().head_id()).await?;
+        let shown = ledger.final_header(archive.manifest()).await?;
         ensure!(
             shown.is_some_and(|it| it.reference() == said.reference()),
             "the archive says that the head has settled on snapshot {snapshot}, and the main ledger \
@@ -57,8 +58,33 @@ impl Source {
         Ok(true)
     }
 
-    /// Those that the party made, in a head that has settled.
-    pub(crate) async fn returns(&self, anchor: &Arc<Anchor>, party: Party) -> Result<Returns> {
+    /// Those that the party has made after snapshot `since`, and had open when `stay` paid it out.
+    pub(crate) async fn returns_by(
+        &self,
+        stay: &Stay,
+        anchor: &Arc<Anchor>,
+        (party, since): (Party, u64),
+    ) -> Result<Returns> {
+        let (last, time_ms) = (stay.last.number, stay.time_ms);
+        if let Self::Member(client, Trust { is_own_member: true, .. }) = self {
+            if *self.snapshots().await?.start() <= since {
+                let offers = named_open((client, anchor), party, (since, last)).await?;
+                return Ok(Returns { offers, time_ms });
+            }
+            // One that was left out still has the state.
+            if client.status().await?.member.condition == Condition::PaidOut {
+                return self.returns(anchor, (party, since)).await;
+            }
+        }
+        Ok(Returns { offers: self.never_ended(party, (since, last)).await?.0, time_ms })
+    }
+
+    /// The same in a head that has settled.
+    pub(crate) async fn returns(
+        &self,
+        anchor: &Arc<Anchor>,
+        (party, since): (Party, u64),
+    ) -> Result<Returns> {
         let (client, trust) = match self {
             Self::Member(client, trust) => (client, trust),
             Self::Archive(archive, Trust { ledger, is_own_member, .. }) => {
@@ -69,7 +95,7 @@ impl Source {
                     // Nobody signs it, and it decides which period has the payout.
                     None => None,
                 };
-                let (offers, _) = self.never_ended(party, last).await?;
+                let (offers, _) = self.never_ended(party, (since, last)).await?;
                 return Ok(Returns { offers, time_ms: time_ms.filter(|it| *it > 0) });
             }
         };
@@ -84,22 +110,14 @@ impl Source {
         let own = all.returned.iter().filter(|it| party.includes(&it.maker));
         let offers = Vec::from_iter(own.map(OpenOffer::offered));
         if trust.is_own_member {
-            if *self.snapshots().await?.start() > 0 {
+            if *self.snapshots().await?.start() > since {
                 // No round shows the older offers, nor the opening balance.
                 return Ok(Returns { offers, time_ms });
             }
-            let mut open = OpenOffers::default();
-            let pick = move |rounds: &[AppliedRound]| {
-                Vec::from_iter(Lens::ALL.movements(&rounds[0], party))
-            };
-            walk_named_rounds((client, anchor), party, (0, header.number), pick, |_, movements| {
-                open.note(party, movements);
-                Ok(())
-            })
-            .await?;
-            return Ok(Returns { offers: open.oldest_first(), time_ms });
+            let offers = named_open((client, anchor), party, (since, header.number)).await?;
+            return Ok(Returns { offers, time_ms });
         }
-        let (proven, last) = self.never_ended(party, header.number).await?;
+        let (proven, last) = self.never_ended(party, (since, header.number)).await?;
         ensure!(
             offers.len() <= proven.len() && last.is_none_or(|it| it == header),
             "the member's history does not show the offers that it says the settlement gave back: use \
@@ -112,16 +130,18 @@ impl Source {
     async fn never_ended(
         &self,
         party: Party,
-        last: u64,
+        (since, last): (u64, u64),
     ) -> Result<(Vec<Offered>, Option<HeaderRef>)> {
         let (manifest, first) = (self.manifest().await?, *self.snapshots().await?.start());
         ensure!(
-            self.header(&manifest, first).await?.0.version_number() < FIRST_VERSION_WITH_OFFERS,
+            first <= since
+                || self.header(&manifest, first).await?.0.version_number()
+                    < FIRST_VERSION_WITH_OFFERS,
             "the history at hand starts at snapshot {first}, so it cannot tell which earlier offers \
              the settlement gave back: use a whole history, or your own member with --own-member, \
              or end before the payout with --to {last}"
         );
-        let mut chain = Chain::new(&manifest, first.saturating_sub(1));
+        let mut chain = Chain::new(&manifest, first.saturating_sub(1).max(since));
         let (mut open, mut end) = (OpenOffers::default(), None);
         while chain.after() < last {
             let mut rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
@@ -132,6 +152,23 @@ impl Source {
         }
         Ok((open.oldest_first(), end))
     }
+}
+
+/// By the rounds that the firm's own member names.
+async fn named_open(
+    member: (&Client, &Arc<Anchor>),
+    party: Party,
+    snapshots: (u64, u64),
+) -> Result<Vec<Offered>> {
+    let mut open = OpenOffers::default();
+    let pick =
+        move |rounds: &[AppliedRound]| Vec::from_iter(Lens::ALL.movements(&rounds[0], party));
+    walk_named_rounds(member, party, snapshots, pick, |_, movements| {
+        open.note(party, movements);
+        Ok(())
+    })
+    .await?;
+    Ok(open.oldest_first())
 }
 
 #[derive(Default)]

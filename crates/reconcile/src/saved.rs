@@ -5,10 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Client;
-use headwater_client::api::ErrorCode;
-use headwater_format::{
-    AccountReceipt, Address, BadReceipt, Header, HeaderRef, Manifest, SecretKey, SnapshotReceipt,
-};
+use headwater_format::{BadReceipt, Header, HeaderRef, Manifest};
 
 use crate::source::once_here;
 use crate::trust::NEEDS_LEDGER;
@@ -32,7 +29,8 @@ pub(crate) async fn require_saved(
         );
     }
     let unproven = || format!("the member does not prove that snapshot {number} is saved");
-    let proven = match receipt(client, number).await?.verify(manifest, settled) {
+    let receipt = once_here(|| client.snapshot_receipt(number)).await?;
+    let proven = match receipt.verify(manifest, settled) {
         Err(BadReceipt::NeedsSettlement) if settled.is_none() => {
             bail!("{}. If the head has settled, {NEEDS_LEDGER}", unproven())
         }
@@ -41,17 +39,4 @@ pub(crate) async fn require_saved(
     // An honest member signs one header for each number, so a later one speaks for this one.
     ensure!(proven == wanted || proven.number > number, unproven());
     Ok(())
-}
-
-async fn receipt(client: &Client, number: u64) -> Result<SnapshotReceipt> {
-    match once_here(|| client.snapshot_receipt(number)).await {
-        // A member with release 0.8.0 proves only its newest snapshot, and needs its peers for that.
-        Err(error) if error.code() == Some(ErrorCode::NotFound) => {
-            let anyones = Address::owner_only(SecretKey::of_nonce_account().public());
-            let AccountReceipt { snapshot, later, holds, .. } =
-                once_here(|| client.account(&anyones)).await?;
-            Ok(SnapshotReceipt { snapshot, later, holds })
-        }
-        fetched => Ok(fetched?),
-    }
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, Membership, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{Ancestor, AppliedRound, Certificate, Descent, Header, Manifest};
+use headwater_ledger_net::LedgerClient;
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, Trust, chain::Chain};
@@ -43,6 +44,11 @@ pub(crate) struct Pace {
 impl Source {
     pub(crate) fn is_other_firms(&self) -> bool {
         matches!(self, Self::Member(_, trust) if !trust.is_own_member)
+    }
+
+    pub(crate) fn ledger(&self) -> Option<&LedgerClient> {
+        let (Self::Member(_, trust) | Self::Archive(_, trust)) = self;
+        trust.ledger.as_ref()
     }
 
     pub async fn manifest(&self) -> Result<Manifest> {
@@ -209,7 +215,13 @@ pub(crate) async fn newest_saved(client: &Client) -> Result<u64> {
     let deadline = Instant::now() + CURRENT_PATIENCE;
     loop {
         let status = client.status().await?.member;
-        if matches!(status.condition, Condition::Saving | Condition::Settled) {
+        // The barrier is of the stayers' head, and this member's own has ended.
+        if status.condition == Condition::PaidOut {
+            let horizon = client.horizon(0).await?;
+            if horizon.is_settled {
+                return Ok(horizon.snapshot);
+            }
+        } else if status.condition == Condition::Saving || status.condition.has_ended() {
             match client.barrier().await {
                 Err(error) if error.is_transient() => {}
                 passed => return Ok(passed?),

@@ -27,6 +27,7 @@ use crate::render::Sheet;
 use crate::returns::Returns;
 use crate::saved::require_saved;
 use crate::source::{Backing, Pace, Source};
+use crate::stays::{Stay, Stays};
 use crate::trust::settled_header;
 use crate::walk::pages_of_feed;
 
@@ -86,8 +87,9 @@ pub struct Given {
 
 /// The two ends of a period, for which it writes any party's statement.
 pub struct Statement {
-    source: Source,
+    source: Arc<Source>,
     manifest: Manifest,
+    stays: Arc<Stays>,
     anchor: Arc<Anchor>,
     unit: Unit,
     doubtful_times: Option<RangeInclusive<u64>>,
@@ -97,6 +99,10 @@ pub struct Statement {
     closing: (Header, Option<Backing>),
     /// If the head has settled on the closing snapshot: the part of the time since that it covers.
     aftermath_ms: Option<Range<u64>>,
+    /// The stay that has settled it there, if one has.
+    ended_by: Option<Stay>,
+    /// The same period, cut at each stay within it. Empty if there is none.
+    parts: Vec<Self>,
     times: [Option<Timestamp>; 2],
     /// It opens wherever another firm's member says that its history starts.
     member_chose_start: bool,
@@ -122,44 +128,90 @@ pub struct Totals {
 impl Statement {
     /// A missing bound is that end of the source's history.
     pub async fn new(source: Source, from: Option<Bound>, to: Option<Bound>) -> Result<Self> {
-        let manifest = source.manifest().await?;
-        let (kept, whole_until_ms) = reach(&source, &manifest, from, to).await?;
+        let (manifest, source) = (source.manifest().await?, Arc::new(source));
+        let stays = Arc::new(Stays::of(&manifest, source.ledger()).await?);
+        let (kept, whole_until_ms) = reach(&source, (&manifest, &stays), from, to).await?;
         ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
         let (first, last, doubtful_times) =
-            locate(&source, &manifest, &kept, whole_until_ms, from, to).await?;
+            locate(&source, (&manifest, &stays), &kept, whole_until_ms, from, to).await?;
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
-        let (opening, closing) = (
-            source.proven_header(&manifest, first).await?,
-            source.proven_header(&manifest, last).await?,
-        );
-        let mut first_snapshot = None;
-        if first == 0 && last > 0 && source.header(&manifest, 1).await?.0.version_number() >= 3 {
-            first_snapshot = source.proven_header(&manifest, 1).await?.1;
+        let between = |ends| Self::between(source.clone(), &manifest, stays.clone(), ends);
+        let mut whole = between((first, last)).await?;
+        let closing = whole.closing.0.reference();
+        if let Source::Member(client, trust) = &*source {
+            let settled = settled_header((&manifest, trust.ledger.as_ref())).await?;
+            require_saved(client, &manifest, settled.as_ref(), closing).await?;
         }
         let ms = |bound: Option<Bound>| bound.and_then(Bound::time).map(ceiling_ms);
+        whole.ended_by = stays.stop.clone().filter(|it| it.last.number == last);
+        ensure!(
+            whole.ended_by.as_ref().is_none_or(|it| it.last == closing),
+            "a stay has settled the head on another snapshot {last} than this history has"
+        );
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
-        let aftermath_ms = (goes_on && source.has_settled_on(last).await?)
+        whole.aftermath_ms = (goes_on
+            && (whole.ended_by.is_some() || source.has_settled_on(last).await?))
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
-        let anchor = Arc::new(Anchor::new(&source, &manifest, [&opening, &closing]).await?);
-        if let Source::Member(client, trust) = &source {
-            let settled = settled_header((&manifest, trust.ledger.as_ref())).await?;
-            require_saved(client, &manifest, settled.as_ref(), closing.0.reference()).await?;
+        whole.member_chose_start = from.is_none() && first > 0 && source.is_other_firms();
+        whole.times = [from, to].map(|it| it.and_then(Bound::time));
+        whole.doubtful_times = doubtful_times;
+
+        let (mut start, mut start_time) = (first, whole.times[0]);
+        for stay in stays.passed.iter().filter(|it| (first..last).contains(&it.last.number)) {
+            whole.parts.push(Self {
+                ended_by: Some(stay.clone()),
+                aftermath_ms: Some(0..u64::MAX),
+                times: [start_time, None],
+                member_chose_start: whole.member_chose_start && start == first,
+                ..between((start, stay.last.number)).await?
+            });
+            start = stay.first_signed.min(last);
+            start_time = stay.time_ms.and_then(|it| Timestamp::from_millisecond(it as i64).ok());
         }
-        let member_chose_start = from.is_none() && first > 0 && source.is_other_firms();
-        let (unit, times) = (Unit::coin(), [from, to].map(|it| it.and_then(Bound::time)));
+        if !whole.parts.is_empty() {
+            whole.parts.push(Self {
+                ended_by: whole.ended_by.clone(),
+                aftermath_ms: whole.aftermath_ms.clone(),
+                times: [start_time, whole.times[1]],
+                ..between((start, last)).await?
+            });
+        }
+        Ok(whole)
+    }
+
+    async fn between(
+        source: Arc<Source>,
+        manifest: &Manifest,
+        stays: Arc<Stays>,
+        (first, last): (u64, u64),
+    ) -> Result<Self> {
+        let opening = source.proven_header(manifest, first).await?;
+        let closing = source.proven_header(manifest, last).await?;
+        let mut first_snapshot = None;
+        if first == 0 && last > 0 && source.header(manifest, 1).await?.0.version_number() >= 3 {
+            first_snapshot = source.proven_header(manifest, 1).await?.1;
+        }
         Ok(Self {
+            anchor: Arc::new(Anchor::new(&source, manifest, [&opening, &closing]).await?),
             source,
-            manifest,
-            anchor,
-            unit,
-            doubtful_times,
+            manifest: manifest.clone(),
+            stays,
+            unit: Unit::coin(),
+            doubtful_times: None,
             opening,
             first_snapshot,
             closing,
-            aftermath_ms,
-            times,
-            member_chose_start,
+            aftermath_ms: None,
+            ended_by: None,
+            parts: Vec::new(),
+            times: [None; 2],
+            member_chose_start: false,
         })
+    }
+
+    /// Whether it ends with a stay, past which the reader's manifest does not lead.
+    pub fn ends_with_stay(&self) -> bool {
+        self.ended_by.is_some() && self.aftermath_ms.is_some()
     }
 
     /// The head's assets.
@@ -169,7 +221,8 @@ impl Statement {
 
     /// For one of those, in place of the coin.
     pub fn in_unit(self, unit: Unit) -> Self {
-        Self { unit, ..self }
+        let parts = self.parts.into_iter().map(|it| it.in_unit(unit.clone())).collect();
+        Self { unit, parts, ..self }
     }
 
     pub fn head(&self) -> HeadId {
@@ -187,7 +240,54 @@ impl Statement {
     }
 
     /// Streams it, in constant memory. After an error, what was written has no closing balance.
+    ///
+    /// A holder whom a stay has paid out within the period gets a statement for each life.
     pub async fn write(
+        &self,
+        holder: &Holder,
+        mut given: Given,
+        sheet: &mut Sheet<impl Write + Send>,
+    ) -> Result<Vec<Totals>> {
+        let (party, ends) = (holder.party(), [&self.opening, &self.closing].map(|it| it.0.number));
+        for stay in self.stays.passed.iter().filter(|it| it.pays_out(party)) {
+            let is_near = |at: usize| self.times[at].is_some() && ends[at] == stay.first_signed;
+            ensure!(
+                stay.time_ms.is_some() || !(is_near(0) || is_near(1)),
+                "only the main ledger shows whether a stay paid this owner out within the period: set \
+                 --ledger or HEADWATER_LEDGER_URL, or give snapshot numbers"
+            );
+        }
+        if let Some((stay, period_ms)) = self.ended_by.as_ref().zip(self.aftermath_ms.as_ref()) {
+            ensure!(
+                stay.pays_out(party) || Some(period_ms.end) <= stay.time_ms,
+                "the head has gone on after a stay, with this owner in it: give the manifest that \
+                 `headwater amend fetch` writes, and a history that goes on too"
+            );
+        }
+        let mut within = self.parts.iter().rev().skip(1).flat_map(|it| &it.ended_by);
+        let is_cut = within.any(|it| it.pays_out(party));
+        let mut all = Vec::new();
+        for part in if is_cut { &self.parts[..] } else { std::slice::from_ref(self) } {
+            all.push(part.write_whole(holder, given, sheet).await?);
+            // One who stayed goes on from there, even where history cannot tell the balance.
+            given = match all.last().zip(part.ended_by.as_ref().filter(|it| !it.pays_out(party))) {
+                Some((it, _)) => Given {
+                    own: it.closing.try_into().ok(),
+                    others: it.others_closing.try_into().ok(),
+                },
+                None => Given::default(),
+            };
+        }
+        Ok(all)
+    }
+
+    /// See `aftermath_ms`. None for a party that has stayed.
+    fn aftermath_for(&self, party: Party) -> Option<&Range<u64>> {
+        let is_paid_out = self.ended_by.as_ref().is_none_or(|it| it.pays_out(party));
+        self.aftermath_ms.as_ref().filter(|_| is_paid_out)
+    }
+
+    async fn write_whole(
         &self,
         holder: &Holder,
         given: Given,
@@ -195,7 +295,7 @@ impl Statement {
     ) -> Result<Totals> {
         let (party, (mut opening, basis)) = (holder.party(), self.opening(holder, given).await?);
         let (settlement, mut returns) = self.returns(party).await?;
-        let paid_out = match &self.aftermath_ms {
+        let paid_out = match self.aftermath_for(party) {
             Some(period) if settlement.time_ms < period.start => PaidOut::BeforePeriod,
             Some(period) if settlement.time_ms < period.end => PaidOut::InPeriod(&settlement),
             _ => PaidOut::NotYet,
@@ -247,7 +347,7 @@ impl Statement {
         let members = self.manifest.at(last.edition());
         let is_of_member = holder.own().all(|it| members.member_funded_by(&it.owner).is_some());
         sheet.close(
-            Ending { holder, times: self.times, paid_out, is_of_member },
+            Ending { holder, times: self.times, paid_out, is_of_member, life: members.life() },
             last,
             edge(last, last_backing, balance)?,
         )?;
@@ -265,8 +365,12 @@ impl Statement {
     /// The lines of the settlement, unless that is after the period. The header has its time.
     async fn returns(&self, party: Party) -> Result<(Header, Vec<Line>)> {
         let mut header = self.closing.0.clone();
-        let Some(period_ms) = &self.aftermath_ms else { return Ok((header, Vec::new())) };
-        let Returns { mut offers, time_ms } = self.source.returns(&self.anchor, party).await?;
+        let Some(period_ms) = self.aftermath_for(party) else { return Ok((header, Vec::new())) };
+        let of = (party, self.stays.empty_at(party, header.number));
+        let Returns { mut offers, time_ms } = match &self.ended_by {
+            Some(stay) => self.source.returns_by(stay, &self.anchor, of).await?,
+            None => self.source.returns(&self.anchor, of).await?,
+        };
         offers.retain(|it| it.asset == self.unit.asset && time_ms < Some(period_ms.end));
         // With no time, only a period that runs from the last snapshot on for ever is sure to have it.
         ensure!(
@@ -280,25 +384,29 @@ impl Statement {
     async fn opening(&self, holder: &Holder, given: Given) -> Result<(Holding, Basis)> {
         let (party, opening) = (holder.party(), &self.opening.0);
         let (stated, mut sum) = (self.stated_in(party, opening), Holding::default());
-        if stated == Some(0) {
+        let empty_at = self.stays.empty_at(party, opening.number);
+        if stated == Some(0) || empty_at == opening.number {
             return Ok((sum, Basis::Certificate));
         }
         let first = *self.source.snapshots().await?.start();
-        if let Source::Member(client, trust) = &self.source
+        let (has_all, since_empty) = (first <= empty_at, opening.number - empty_at);
+        if let Source::Member(client, trust) = &*self.source
             && trust.is_own_member
-            && if first == 0 { opening.number > FEW_SNAPSHOTS } else { given.own.is_none() }
+            && if has_all { since_empty > FEW_SNAPSHOTS } else { given.own.is_none() }
         {
             // The empty head may be nearer than any balance.
-            let farthest = if first == 0 { 2 * opening.number } else { u64::MAX };
+            let farthest = if has_all { opening.number + since_empty } else { u64::MAX };
+            let farthest = farthest.min(self.stays.kept_through(party, opening.number));
             match self.count_back(client, holder, farthest).await {
                 Ok(Some(counted)) => return Ok((counted, Basis::Member)),
-                Err(error) if first > 0 => return Err(error),
+                Err(error) if !has_all => return Err(error),
                 // A member that can give no balance may still have all its history.
                 _ => {}
             }
         }
-        if first == 0 {
-            let (first, of) = (Header::first(&self.manifest), (party, self.unit.asset));
+        if has_all {
+            let first = self.source.header(&self.manifest, empty_at).await?.0;
+            let of = (party, self.unit.asset);
             let walking = self.source.walk(&self.anchor, of, &first, opening.number, |_, lines| {
                 lines.iter().for_each(|line| sum.add(holder.can_spend(line), line.amount));
                 Ok(())
@@ -394,15 +502,16 @@ impl Statement {
 
 pub(crate) async fn timeline(
     source: &Source,
-    manifest: &Manifest,
+    (manifest, stays): (&Manifest, &Stays),
     kept: RangeInclusive<u64>,
 ) -> Result<Timeline<impl AsyncFn(u64) -> Result<Stamp>>> {
     let anchor = Anchor::with_no_ends(manifest);
     let stamp = async move |number| {
-        let (header, backing) = source.header(manifest, number).await?;
+        let (mut header, backing) = source.header(manifest, number).await?;
         if let Some(backing) = &backing {
             anchor.require_true(source, &header, backing).await?;
         }
+        stays.date(&mut header);
         Ok(Stamp::from(&header))
     };
     Timeline::new(
@@ -417,7 +526,7 @@ pub(crate) async fn timeline(
 /// would pass for a statement of all of it.
 async fn locate(
     source: &Source,
-    manifest: &Manifest,
+    known: (&Manifest, &Stays),
     kept: &RangeInclusive<u64>,
     whole_until_ms: u64,
     from: Option<Bound>,
@@ -436,7 +545,7 @@ async fn locate(
     let Some(latest) = to.or(from) else { return Ok((opening, closing, None)) };
     ensure!(from <= Some(latest), "it would end at {latest}, before its start");
 
-    let mut timeline = timeline(source, manifest, kept.clone()).await?;
+    let mut timeline = timeline(source, known, kept.clone()).await?;
     let now_ms = ceiling_ms(Timestamp::now());
     if let Some(Pace { final_height, block_ms }) = source.ledger_pace().await? {
         timeline.present = Some(Stamp::present(now_ms, final_height));

@@ -6,6 +6,7 @@ use headwater_format::{Header, HeaderRef, Manifest};
 use headwater_ledger_net::LedgerClient;
 
 use crate::saved::require_saved;
+use crate::stays::{Stay, Stays};
 
 pub(crate) const NEEDS_LEDGER: &str =
     "only the main ledger can show that: set --ledger or HEADWATER_LEDGER_URL";
@@ -25,12 +26,12 @@ pub(crate) struct Settled {
     pub time_ms: Option<u64>,
 }
 
-/// The header on which the main ledger, if there is one to ask, has settled the head for good.
+/// The header on which the main ledger, if there is one to ask, has ended the manifest's life for good.
 pub(crate) async fn settled_header(
     (manifest, ledger): (&Manifest, Option<&LedgerClient>),
 ) -> Result<Option<Header>> {
     let Some(ledger) = ledger else { return Ok(None) };
-    Ok(ledger.settled_header(manifest.head_id()).await?)
+    Ok(ledger.final_header(manifest).await?)
 }
 
 /// For a member which says that the head has settled on `snapshot`. Only the main ledger shows
@@ -51,6 +52,9 @@ pub(crate) async fn settlement(
         require_saved(client, manifest, None, header).await?;
         return Ok(Settled { header, time_ms: None });
     };
+    if let Some(Stay { last, time_ms, .. }) = Stays::of(manifest, Some(ledger)).await?.stop {
+        return Ok(Settled { header: last, time_ms });
+    }
     let header = ledger.settled_header(manifest.head_id()).await?.with_context(|| {
         format!("{said}, and the main ledger does not: try again, or use another member")
     })?;

@@ -45,7 +45,7 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
             let (number, all) = (round.header.number, round.transfers.iter());
             let claims: Vec<_> = all.flat_map(|it| it.transfer.claims(it.transfer.id())).collect();
             ensure!(all_valid(&claims), "a payer's signature is wrong in snapshot {number}");
-            let ran = replay.as_mut().map_or(Ok(()), |replay| replay.run(round));
+            let ran = replay.as_mut().map_or(Ok(()), |replay| replay.run(manifest, round));
             ran.with_context(|| format!("snapshot {number} gives other results when run again"))?;
             transfers += u64::from(round.header.transfer_count);
         }
@@ -60,7 +60,13 @@ struct Replay {
 }
 
 impl Replay {
-    fn run(&mut self, round: &AppliedRound) -> Result<()> {
+    fn run(&mut self, manifest: &Manifest, round: &AppliedRound) -> Result<()> {
+        if let Some((next, beginning)) = manifest.deriving(round.header.number)
+            && beginning.after.number + 1 == round.header.number
+        {
+            let stayers = next.funds_keys();
+            self.unspent.retain(|_, it| stayers.contains(&it.entry.address.owner));
+        }
         for movement in Lens::ALL.movements(round, Party::Everyone) {
             let MovementKind::Deposit { entry, .. } = movement.kind else { break };
             self.unspent.insert(entry, movement.entry().into());

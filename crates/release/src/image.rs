@@ -18,9 +18,12 @@ use headwater_threads::blocking;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use tokio::time::timeout;
 
-use crate::{Program, Release};
+use crate::{PartingState, Program, Release};
 
 const LEGACY_VARIABLE: &str = "HEADWATER_LEGACY";
+const HEARD_VARIABLE: &str = "HEADWATER_HEARD";
+/// The release of the program that the process began with. Release 0.9.0 does not leave it.
+const INSTALLED_VARIABLE: &str = "HEADWATER_INSTALLED";
 const CHECK_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone)]
@@ -29,8 +32,29 @@ pub struct Image {
     path: PathBuf,
     /// None if the system forbids programs in memory.
     memory: Option<Arc<File>>,
+    heard: Option<u64>,
     may_run_file: bool,
     legacy: Option<(u64, u64)>,
+    state: Option<PartingState>,
+}
+
+/// A child has the same variables, and another id.
+fn left_in(variable: &str) -> Option<String> {
+    let text = std::env::var(variable).ok()?;
+    text.strip_prefix(&format!("{} ", std::process::id())).map(str::to_owned)
+}
+
+fn pair_left_in(variable: &str) -> Option<(u64, u64)> {
+    let text = left_in(variable)?;
+    let (first, second) = text.split_once(' ')?;
+    first.parse().ok().zip(second.parse().ok())
+}
+
+fn installed_release() -> Option<String> {
+    match Program::started_as() {
+        Some(_) => left_in(INSTALLED_VARIABLE),
+        None => Some(env!("CARGO_PKG_VERSION").into()),
+    }
 }
 
 impl Image {
@@ -46,7 +70,7 @@ impl Image {
     }
 
     pub(crate) fn of_file(path: PathBuf) -> Self {
-        Self { path, memory: None, may_run_file: true, legacy: None }
+        Self { path, memory: None, heard: None, may_run_file: true, legacy: None, state: None }
     }
 
     /// The program that is running, whatever has become of its file.
@@ -73,8 +97,10 @@ impl Image {
             Ok(memory) => take_over(&Self {
                 path: program.path,
                 memory: Some(memory),
+                heard: Self::heard(),
                 may_run_file: false,
                 legacy: Self::inherited(),
+                state: None,
             }),
             Err(why) => why,
         };
@@ -90,22 +116,49 @@ impl Image {
         Self { legacy, ..self }
     }
 
+    pub fn starting_from(self, state: Option<PartingState>) -> Self {
+        Self { state, ..self }
+    }
+
     /// What the program before it in this process has left it.
     pub fn inherited() -> Option<(u64, u64)> {
-        let text = std::env::var(LEGACY_VARIABLE).ok()?;
-        let (term, index) =
-            text.strip_prefix(&format!("{} ", std::process::id()))?.split_once(' ')?;
-        term.parse().ok().zip(index.parse().ok())
+        pair_left_in(LEGACY_VARIABLE)
+    }
+
+    /// Has it told, in the same way, the first snapshot of a life whose stayers this node has heard.
+    pub fn having_heard(self, heard: Option<u64>) -> Self {
+        Self { heard, ..self }
+    }
+
+    pub fn heard() -> Option<u64> {
+        left_in(HEARD_VARIABLE)?.parse().ok()
+    }
+
+    /// Whether release 0.9.0 has started this process, and so would guard if this program failed.
+    pub fn predates_stays() -> bool {
+        installed_release().is_none()
     }
 
     /// Takes this process's place, with its id and arguments. Returns only if that fails.
     pub fn take_over(&self) -> anyhow::Error {
-        let legacy = self.legacy.map(|(term, index)| {
-            (LEGACY_VARIABLE, format!("{} {term} {index}", std::process::id()))
-        });
+        let pair = |(first, second)| format!("{first} {second}");
+        let left = [
+            (LEGACY_VARIABLE, self.legacy.map(pair)),
+            (HEARD_VARIABLE, self.heard.map(|it| it.to_string())),
+            (INSTALLED_VARIABLE, installed_release()),
+        ];
         let Err(error) = self.start(|mut command| {
-            command.args(std::env::args_os().skip(1)).env_remove(LEGACY_VARIABLE);
-            Err::<std::convert::Infallible, _>(command.envs(legacy.clone()).exec())
+            command.args(std::env::args_os().skip(1));
+            for (variable, text) in &left {
+                match text {
+                    Some(text) => command.env(variable, format!("{} {text}", std::process::id())),
+                    None => command.env_remove(variable),
+                };
+            }
+            if let Some(state) = self.state.as_ref().and_then(|it| it.0.try_clone().ok()) {
+                command.stdin(state);
+            }
+            Err::<std::convert::Infallible, _>(command.exec())
         });
         anyhow::Error::new(error).context(format!("cannot run {}", self.path.display()))
     }

@@ -1,11 +1,12 @@
 //! Staged upgrades: a later release waits in a data folder until all members have it.
-//! `docs/upgrades.md` is the manual, and `journal/decisions/staged-upgrades.md` has the reasons.
+//! `docs/operate/upgrades.md` is the manual, and `journal/decisions/staged-upgrades.md` has the reasons.
 //!
 //! Every release must understand every other here. So the file names, the checks' command lines, the legacy,
-//! the signals that are blocked at the start, and all in [`words`] may never change.
+//! the parting state, the signals that are blocked at the start, and all in [`words`] may never change.
 
 mod folder;
 mod image;
+mod parting;
 mod program;
 mod staging;
 mod tries;
@@ -13,6 +14,7 @@ pub mod words;
 
 pub use folder::Folder;
 pub use image::Image;
+pub use parting::PartingState;
 pub use program::Program;
 pub use staging::{Staged, Staging};
 pub use tries::Duty;

@@ -3,10 +3,11 @@
 //! The hash is keyed with the fuel key, so that a backup or a copied folder cannot bring code in.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::SecretKey;
+use headwater_format::{Hash, SecretKey, hash_of};
 
 use crate::Release;
 
@@ -22,7 +23,7 @@ pub struct Program {
 impl Program {
     /// Under the name that this key gives these bytes.
     pub(crate) fn named(folder: &Path, release: Release, bytes: &[u8], fuel: &SecretKey) -> Self {
-        let key = headwater_format::hash_of("staged program", &(fuel.seed(), release.to_string()));
+        let key = hash_of("staged program", &(fuel.seed(), release.to_string()));
         let hash = blake3::keyed_hash(&key.0, bytes).to_hex()[..32].to_owned();
         Self { path: folder.join(format!("{PREFIX}{release}_{hash}")), release, hash }
     }
@@ -36,6 +37,14 @@ impl Program {
     /// Set if this process was started as a staged program.
     pub fn started_as() -> Option<Self> {
         Self::at(std::env::args_os().next()?.into())
+    }
+
+    /// Changes with any write to its file, and with the keys that may vouch for it.
+    pub(crate) fn stamp(&self, fuel_keys: &[SecretKey]) -> Result<Hash> {
+        let file = self.path.metadata().context("it cannot be read")?;
+        let keys = Vec::from_iter(fuel_keys.iter().map(SecretKey::public));
+        let (place, written) = ((file.dev(), file.ino()), (file.ctime(), file.ctime_nsec()));
+        Ok(hash_of("program's file", &(&self.hash, keys, place, written, file.len())))
     }
 
     pub(crate) fn read(&self) -> Result<Vec<u8>> {

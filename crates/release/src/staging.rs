@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use headwater_format::SecretKey;
+use headwater_format::{Hash, SecretKey};
 use headwater_threads::blocking;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -51,6 +51,8 @@ pub struct Staging {
     fuel_keys: Box<dyn Fn() -> Vec<SecretKey> + Send + Sync>,
     found: watch::Sender<Option<Found>>,
     checked: watch::Sender<Option<Checked>>,
+    /// The program that was read last, with its file's stamp from before that.
+    kept: watch::Sender<Option<(Hash, Image)>>,
     agreement: watch::Sender<Option<Agreement>>,
     successor: watch::Sender<Option<Image>>,
     switching: Mutex<()>,
@@ -64,9 +66,10 @@ impl Staging {
         target: PathBuf,
         fuel_keys: impl Fn() -> Vec<SecretKey> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (found, checked, agreement, successor, switching) = Default::default();
+        let (found, checked, kept, agreement, successor, switching) = Default::default();
         let fuel_keys = Box::new(fuel_keys);
-        let this = Self { own, folder, fuel_keys, found, checked, agreement, successor, switching };
+        let this =
+            Self { own, folder, fuel_keys, found, checked, kept, agreement, successor, switching };
         let this = Arc::new(this);
         tokio::spawn(this.clone().keep_looking());
         tokio::spawn(this.clone().keep_checking(target));
@@ -122,9 +125,12 @@ impl Staging {
             data_checked.take_if(|(of, at)| {
                 Some(&*of) != program.as_ref() || at.elapsed() > DATA_CHECK_GAP
             });
+            if data_checked.is_none() {
+                self.kept.send_replace(None);
+            }
             if let Some(program) = program {
                 let checking = async {
-                    let image = Image::load(&program, &(self.fuel_keys)()).await?;
+                    let image = self.load(&program).await?;
                     if data_checked.is_none() {
                         image.check_data(&target).await?;
                         data_checked = Some((program.clone(), Instant::now()));
@@ -136,6 +142,19 @@ impl Staging {
             }
             let _ = timeout(CHECK_GAP, found.changed()).await;
         }
+    }
+
+    /// Reads and hashes it only if its file has changed, as the head may be waiting.
+    async fn load(&self, program: &Program) -> Result<Image> {
+        let (keys, file) = ((self.fuel_keys)(), program.clone());
+        let (stamp, keys) = blocking(move || (file.stamp(&keys), keys)).await;
+        let stamp = stamp?;
+        if let Some((_, image)) = self.kept.borrow().clone().filter(|it| it.0 == stamp) {
+            return Ok(image);
+        }
+        let image = Image::load(program, &keys).await?;
+        self.kept.send_replace(Some((stamp, image.clone())));
+        Ok(image)
     }
 
     /// Has the installed program forget this one's failed starts, once `duty` shows it to be sound.
@@ -194,7 +213,7 @@ impl Staging {
         let program = program.filter(|it| it.release.to_string() == release);
         let program = program.with_context(|| format!("release {release} is not ready here"))?;
         // A process that stays behind only stalls the head. One that ends guards nothing.
-        let image = Image::load(&program, &(self.fuel_keys)()).await?;
+        let image = self.load(&program).await?;
         image.check_start().await?;
         self.write(agreement).await?;
         tracing::info!("every member has release {release}, so this process goes over to it");

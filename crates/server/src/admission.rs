@@ -4,6 +4,8 @@
 //! transfers are refused only when memory demands it, or when the queue keeps growing although the
 //! head is saving. `journal/decisions/overload.md` has the figures.
 
+mod trend;
+
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -11,23 +13,10 @@ use std::time::{Duration, Instant};
 use headwater_format::{Answer, Refusal};
 use headwater_head::Tuning;
 
-const PERIOD: Duration = Duration::from_millis(500);
-/// An overload begins once the queue has grown in this many periods in a row,
-const GROWING_PERIODS: u32 = 4;
-/// and would take longer than this to drain.
-const LONGEST_QUEUE: Duration = Duration::from_secs(1);
-/// It is then kept this long: enough to keep the head busy, and too short for clients to resend.
-const OVERLOAD_QUEUE: Duration = Duration::from_millis(400);
-/// The overload is over after this long with no refusal,
-const CALM: Duration = Duration::from_secs(1);
-/// or when the rate falls to this share, as the short queue may be the cause.
-const LEAST_RATE_SHARE: f64 = 0.7;
-/// The head then has this long to show what it saves with a long one.
-const LENIENCE: Duration = Duration::from_secs(5);
+use self::trend::{LEAST_QUEUE, Totals, Trend};
+
 /// With no new snapshot for this long, the head shows no rate.
 const STALL: Duration = Duration::from_millis(700);
-/// A queue this short is never an overload.
-const LEAST_QUEUE: usize = 1024;
 /// The refused are booked to come back at this many times the head's rate, so that it can rise.
 const OVERBOOKING: f64 = 2.0;
 /// A refusal is cheap, and a head that has put all its clients off for long stands idle.
@@ -37,6 +26,14 @@ pub struct Admission {
     tuning: Tuning,
     answered: Arc<Answered>,
     queue: Mutex<Queue>,
+}
+
+/// How far the whole head has come.
+#[derive(Clone, Copy, Default)]
+pub struct Saved {
+    pub snapshot: u64,
+    /// Of all lanes, counted from any start.
+    pub transfers: usize,
 }
 
 /// Totals, which the member's thread raises with no lock.
@@ -60,48 +57,31 @@ struct Queue {
     /// The newest saved snapshot, and when it was first seen.
     saved: (u64, Instant),
     trend: Trend,
-    /// Transfers answered a second, lately.
-    rate: f64,
     /// When there should be room for all that have been told to come back.
     booked_until: Instant,
 }
 
-/// Since the head last stood still.
-struct Trend {
-    period_start: Instant,
-    answered_before: usize,
-    offered: usize,
-    growing_periods: u32,
-    overload: Option<Overload>,
-    lenient_until: Instant,
-}
-
-struct Overload {
-    best_rate: f64,
-    refused_at: Instant,
-}
-
 impl Admission {
     pub fn new(tuning: Tuning, now: Instant) -> Self {
-        let (saved, trend) = ((0, now), Trend::new(now, 0));
-        let queue = Queue { taken: 0, taken_bytes: 0, saved, trend, rate: 0.0, booked_until: now };
+        let (saved, trend) = ((0, now), Trend::new(now));
+        let queue = Queue { taken: 0, taken_bytes: 0, saved, trend, booked_until: now };
         Self { tuning, answered: Arc::default(), queue: Mutex::new(queue) }
     }
 
     /// Seats the first of the transfers with these `lengths`, as many as there is room for.
-    /// `saved` is the newest snapshot. A token `is_within_share` if an overload is others' doing.
+    /// A token `is_within_share` if an overload is others' doing.
     pub fn admit(
         &self,
         lengths: impl ExactSizeIterator<Item = usize>,
         is_within_share: bool,
-        saved: u64,
+        saved: Saved,
         now: Instant,
     ) -> Seats {
         let (mut queue, offered) = (self.queue(), lengths.len());
         let answered = self.answered.transfers.load(Relaxed);
         let open = queue.taken - answered;
         let open_bytes = queue.taken_bytes - self.answered.bytes.load(Relaxed);
-        let is_saving = queue.observe(saved, answered, offered, now);
+        let is_saving = queue.observe(saved, answered, now);
         // In a stall the member has time to spare, and can say more than `busy` when it is full.
         let is_limited = is_saving && !is_within_share;
         let most = queue.trend.most_open();
@@ -113,11 +93,10 @@ impl Admission {
             }
             (transfers, bytes) = (transfers + 1, bytes + length);
         }
-        if let Some(overload) = queue.trend.overload.as_mut().filter(|_| transfers < offered) {
-            overload.refused_at = now;
-        }
         queue.taken += transfers;
         queue.taken_bytes += bytes;
+        let taken = queue.taken;
+        queue.trend.on_offer(offered, transfers, taken, now);
         Seats { answered: self.answered.clone(), transfers, bytes }
     }
 
@@ -129,7 +108,7 @@ impl Admission {
             waits.fold((0, Duration::ZERO), |all, it| (all.0 + 1, it.max(all.1)));
         let mut queue = (count > 0).then(|| self.queue())?;
         let turn = Duration::from_secs_f64(
-            f64::from(count) / (OVERBOOKING * queue.rate.max(LEAST_QUEUE as f64)),
+            f64::from(count) / (OVERBOOKING * queue.trend.rate().max(LEAST_QUEUE as f64)),
         );
         queue.booked_until = (queue.booked_until.max(now) + turn).min(now + LONGEST_ADVICE);
         Some(shortest.max(queue.booked_until - now))
@@ -152,61 +131,18 @@ fn shortest_wait(answer: Answer) -> Option<Duration> {
 
 impl Queue {
     /// Returns whether the head is saving.
-    fn observe(&mut self, saved: u64, answered: usize, offered: usize, now: Instant) -> bool {
+    fn observe(&mut self, saved: Saved, answered: usize, now: Instant) -> bool {
         let has_stalled = now.saturating_duration_since(self.saved.1) > STALL;
-        if saved > self.saved.0 {
-            self.saved = (saved, now);
+        if saved.snapshot > self.saved.0 {
+            self.saved = (saved.snapshot, now);
         }
-        let (trend, open) = (&mut self.trend, self.taken - answered);
-        let period = now.saturating_duration_since(trend.period_start);
-        if has_stalled {
-            *trend = Trend::new(now, answered);
-        } else if period >= PERIOD {
-            let drained = answered - trend.answered_before;
-            self.rate = self.rate.midpoint(drained as f64 / period.as_secs_f64());
-            trend.growing_periods =
-                if trend.offered > drained { trend.growing_periods + 1 } else { 0 };
-            (trend.period_start, trend.answered_before, trend.offered) = (now, answered, 0);
-            trend.judge(open, self.rate, now);
+        let totals = Totals { taken: self.taken, answered, in_head: saved.transfers };
+        match has_stalled {
+            true => self.trend.on_stall(totals, now),
+            false => self.trend.observe(totals, now),
         }
-        trend.offered += offered;
         !has_stalled
     }
-}
-
-impl Trend {
-    fn new(now: Instant, answered_before: usize) -> Self {
-        Self {
-            period_start: now,
-            answered_before,
-            offered: 0,
-            growing_periods: 0,
-            overload: None,
-            lenient_until: now,
-        }
-    }
-
-    fn judge(&mut self, open: usize, rate: f64, now: Instant) {
-        let is_growing = self.growing_periods >= GROWING_PERIODS && now >= self.lenient_until;
-        if let Some(Overload { best_rate, refused_at }) = &mut self.overload {
-            *best_rate = best_rate.max(rate);
-            if rate < *best_rate * LEAST_RATE_SHARE {
-                (self.overload, self.lenient_until) = (None, now + LENIENCE);
-            } else if now > *refused_at + CALM {
-                self.overload = None;
-            }
-        } else if is_growing && open > drained_in(LONGEST_QUEUE, rate) {
-            self.overload = Some(Overload { best_rate: rate, refused_at: now });
-        }
-    }
-
-    fn most_open(&self) -> usize {
-        self.overload.as_ref().map_or(usize::MAX, |it| drained_in(OVERLOAD_QUEUE, it.best_rate))
-    }
-}
-
-fn drained_in(time: Duration, rate: f64) -> usize {
-    LEAST_QUEUE.max((time.as_secs_f64() * rate) as usize)
 }
 
 impl Seats {

@@ -8,7 +8,7 @@ use headwater_api::{ApiError, ErrorCode, Status, name_of};
 use headwater_format::{Account, Address, Answer, Certificate, HeadId, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request, Void};
 use headwater_http::{Expiries, Pool, Server, access::Access};
-use headwater_store::{Database, old_reads_of_this_thread};
+use headwater_store::{Database, Party, old_reads_of_this_thread};
 use headwater_threads::blocking;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -164,8 +164,18 @@ impl App {
     }
 
     pub async fn barrier(&self) -> Result<u64> {
+        self.barrier_of(Party::Everyone).await
+    }
+
+    /// A member that a stay has left out passes it only for its own funds key.
+    pub async fn barrier_of(&self, party: Party) -> Result<u64> {
         self.require_unexposed()?;
-        self.read(Request::Barrier, |snapshot, _| Some(snapshot)).await
+        let request = match party {
+            Party::Address(it) | Party::Account(it) => Request::BarrierOf { owner: it.owner },
+            Party::Owner(owner) => Request::BarrierOf { owner },
+            Party::Everyone => Request::Barrier,
+        };
+        self.read(request, |snapshot, _| Some(snapshot)).await
     }
 
     /// What holds for each address's account, and the snapshot that it is true of.
@@ -266,6 +276,7 @@ pub fn failed(failure: Failure, app: &App) -> Problem {
         | Failure::InDoubt
         | Failure::CloseInDoubt { .. }
         | Failure::Exposed
+        | Failure::LeftOut
         | Failure::Void(Void::Late) => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_)
         | Failure::Amendment(_)

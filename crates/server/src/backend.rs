@@ -1,6 +1,6 @@
 //! All that the server needs from its node.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
@@ -41,6 +41,8 @@ pub struct Backend {
     pub calls: mpsc::Sender<Call>,
     /// The newest saved snapshot's number.
     pub saved: watch::Receiver<u64>,
+    /// Of all lanes, since the node started.
+    pub saved_transfers: Arc<AtomicUsize>,
     pub tuning: Tuning,
     pub db: Database,
     /// The newest that the head is known to have.

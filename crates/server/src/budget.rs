@@ -145,6 +145,7 @@ impl Budget {
     pub async fn question(&self, question: &Question) -> OwnedSemaphorePermit {
         match question {
             Question::Barrier
+            | Question::BarrierOf { .. }
             | Question::Balance { .. }
             | Question::AccountBalance { .. }
             | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
@@ -164,6 +165,7 @@ impl Budget {
             | Question::Receipt { .. }
             | Question::SnapshotReceipt { .. } => take(&self.lookups, DEAR_QUESTION).await,
             Question::ExecutedBalance { .. } => take(&self.saved_balances, 1).await,
+            Question::SavedSubEntries { .. } => take(&self.saved_balances, DEAR_QUESTION).await,
             _ => take(&self.statuses, 1).await,
         }
     }

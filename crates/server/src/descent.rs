@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use headwater_api::{Condition, ErrorCode};
+use headwater_api::ErrorCode;
 use headwater_format::{Ancestor, Descent, HeaderProof, Manifest};
 
 use crate::app::App;
@@ -16,7 +16,7 @@ impl App {
             return Ok(known);
         }
         // A head that has settled on the old manifest's last header never turns.
-        let is_settled = self.status().await?.condition == Condition::Settled;
+        let is_settled = self.status().await?.condition.has_ended();
         let edition = match is_settled {
             true => self.find_certificate(self.saved()).await?.map(|last| last.header.edition()),
             false => self.best_certificate().await?.map(|best| best.header.edition_after()),

@@ -25,7 +25,7 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Instant;
 
-pub use admission::{Admission, Seats};
+pub use admission::{Admission, Saved, Seats};
 pub use backend::{Backend, Call, Preparation};
 pub use headwater_api::{StageTime, UpgradeStatus};
 use headwater_http::{Limits, Scope, Server, access, extract, problem};

@@ -1,4 +1,4 @@
-//! What a token that is limited to some accounts may see and do. `docs/access.md` is the manual.
+//! What a token that is limited to some accounts may see and do. `docs/operate/access.md` is the manual.
 
 mod answers;
 

@@ -2,10 +2,10 @@
 //!
 //! The member has only its newest state, so the rounds that are not saved yet are taken back out.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use headwater_api::{ErrorCode, SavedBalance};
-use headwater_format::{AppliedRound, Asset, Hash, Unit};
+use headwater_format::{AppliedRound, Asset, Hash, Manifest, Unit};
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_store::{Database, Horizon, Party};
 use tokio::time::sleep;
@@ -43,6 +43,10 @@ impl App {
             self.ask(Request::ExecutedBalance { party, asset }, pick).await?;
         for _ in 0..LOG_TRIES {
             let snapshot = self.saved().min(round);
+            if is_paid_out_within(&self.backend.manifest(), party, snapshot..round) {
+                let why = "a stay has paid that owner out: ask again once the head has saved";
+                return Err(Problem::new(ErrorCode::NotReady, why));
+            }
             let unsaved =
                 move |db: &Database| change_since(db, party, asset, snapshot, (round, header));
             if let Some(change) = self.with_db(unsaved).await? {
@@ -53,6 +57,16 @@ impl App {
         }
         Err(Problem::new(ErrorCode::NotReady, "the member's log lacks its newest round: ask again"))
     }
+}
+
+/// By a stay after one of these snapshots. Its round lists no debits, so it cannot be taken back out.
+fn is_paid_out_within(manifest: &Manifest, party: Party, snapshots: Range<u64>) -> bool {
+    let stays = |next: &Manifest| match party {
+        Party::Address(it) | Party::Account(it) => next.member_funded_by(&it.owner).is_some(),
+        Party::Owner(it) => next.member_funded_by(&it).is_some(),
+        Party::Everyone => false,
+    };
+    manifest.stays().any(|(next, it)| snapshots.contains(&it.after.number) && !stays(next))
 }
 
 /// What the rounds after `saved` have added, up to that header. None unless the log has just those.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use headwater_api::{
     ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, MAX_FRAME_TRANSFERS, Outcome,
-    RetryAfter, ServerFrame, Snapshots,
+    Proof, RetryAfter, ServerFrame, Snapshots, StreamQuery,
 };
 use headwater_format::{Answer, Refusal, encode};
 use headwater_http::websocket::{self, Message, Served};
@@ -25,6 +25,8 @@ use crate::problem::{Problem, Result};
 use crate::submit::{self, Answers, Submitter, Unanswered};
 
 const FRAME_SNAPSHOTS: usize = 64;
+/// Bounds the work that one frame of answers can cause.
+const PROVEN_ROUNDS: u64 = 16;
 const JOINED_BYTES: usize = 128 * 1024;
 /// Before a subscriber looks again for something that the member could not give yet.
 const FOLLOW_RETRY: Duration = Duration::from_millis(200);
@@ -43,8 +45,8 @@ struct Stream {
     socket: Served,
     /// What came after frames that were joined, and could not join them.
     read_ahead: Option<Received>,
-    /// Whether the client asked for [`RetryAfter`] frames.
-    takes_advice: bool,
+    /// The further kinds of frame that the client has asked for.
+    query: StreamQuery,
     submitter: Submitter,
     /// The last frame's transfers, on their way to the member. No frame is read meanwhile.
     submitting: Fuse<BoxFuture<'static, Result<()>>>,
@@ -59,7 +61,7 @@ pub async fn converse(
     app: Arc<App>,
     grant: Arc<Grant>,
     socket: Served,
-    takes_advice: bool,
+    query: StreamQuery,
     cut_off: impl Future,
 ) {
     let (submitter, mut unanswered) = submit::channel(&app, None);
@@ -71,7 +73,7 @@ pub async fn converse(
         grant,
         socket,
         read_ahead: None,
-        takes_advice,
+        query,
         submitter,
         submitting,
         snapshots,
@@ -183,14 +185,31 @@ impl Stream {
     async fn answer(&mut self, answers: Answers) -> Step {
         let told = answers.iter().map(|(_, answer)| *answer);
         let advice = self.app.admission.advise(told, Instant::now());
+        if let Some(proof) = self.proof_of(&answers) {
+            self.socket.feed(Message::Binary(proof.frame())).await.or(Err(Ended))?;
+        }
         self.answer_with(answers, advice).await
+    }
+
+    /// Only for the newest snapshots. A client proves the answers to its resends by other routes.
+    fn proof_of(&self, answers: &Answers) -> Option<Proof> {
+        if !self.query.proofs || self.app.is_exposed() {
+            return None;
+        }
+        let snapshots = answers.iter().filter_map(|(_, answer)| match answer {
+            Answer::Saved { snapshot } => Some(*snapshot),
+            _ => None,
+        });
+        let last = snapshots.clone().max()?;
+        let first = snapshots.filter(|it| last - it < PROVEN_ROUNDS).min()?;
+        self.app.backend.db.held_rounds(first..=last).map(Proof)
     }
 
     async fn answer_with(&mut self, answers: Answers, advice: Option<Duration>) -> Step {
         if answers.is_empty() {
             return Ok(());
         }
-        if let Some(wait) = advice.filter(|_| self.takes_advice) {
+        if let Some(wait) = advice.filter(|_| self.query.retry_after) {
             let frame = Message::Binary(RetryAfter::new(wait).frame());
             self.socket.feed(frame).await.or(Err(Ended))?;
         }

@@ -1,6 +1,7 @@
 //! The way of one connection's transfers to the member, and of their answers back.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,11 +13,11 @@ use headwater_state::check_transfers;
 use slab::Slab;
 use tokio::sync::mpsc;
 
-use crate::Call;
 use crate::app::App;
 use crate::budget::Budget;
 use crate::credit::{DEAR, Repayment, cost};
 use crate::problem::{Problem, Result};
+use crate::{Call, Saved};
 
 /// Answers that are ready together are taken together, up to about this many.
 const ANSWERS_AT_ONCE: usize = 4096;
@@ -92,8 +93,9 @@ impl Submitter {
             let (lengths, is_within_share) =
                 (paid.iter().map(|it| it.1.len()), self.budget.is_within_share());
             let App { admission, backend, .. } = &*self.app;
-            let mut seats =
-                admission.admit(lengths, is_within_share, self.app.saved(), Instant::now());
+            let transfers_saved = backend.saved_transfers.load(Relaxed);
+            let saved = Saved { snapshot: self.app.saved(), transfers: transfers_saved };
+            let mut seats = admission.admit(lengths, is_within_share, saved, Instant::now());
             self.tell(paid.drain(seats.count()..), Refusal::Busy);
             self.refuse(&mut paid, Invalid::TooLarge, |bytes| bytes.len() > MAX_TRANSFER_BYTES);
             if needs_screening && !paid.is_empty() {

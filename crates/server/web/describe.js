@@ -23,6 +23,9 @@ export function describe(status) {
   const snapshots =
     `Snapshot ${whole(status.saved)} saved, ${whole(status.signed)} signed, ` +
     `history from ${whole(status.history_from)}`;
+  const life =
+    status.life &&
+    `Life ${status.life.stays + 1}, from snapshot ${whole(status.life.first_snapshot)}`;
   return {
     identity: identity.filter(Boolean).join(" · "),
     verdict: { tone, headline, explanation: sentences.join(" "), names: status.names },
@@ -36,27 +39,43 @@ export function describe(status) {
       text: `${timeOfDay(began_ago_ms)} · ${spells[at]}`,
       tone: hold_up === "slow" ? "warn" : "bad",
     })),
-    details: [snapshots, size, `Version ${status.version}`].filter(Boolean).join(" · "),
+    details: [life, snapshots, size, `Version ${status.version}`].filter(Boolean).join(" · "),
   };
 }
 
-const hasPaid = ({ condition, ledger }) => condition === "settled" || Boolean(ledger?.paid_height);
+const hasPaid = ({ condition, ledger }) =>
+  ["settled", "paid_out"].includes(condition) || Boolean(ledger?.paid_height);
+
+/** What a member has done about the stay that this node's operator has ordered, or else the first. */
+function partInStay({ stay }, index) {
+  const [list] = stay?.lists ?? [];
+  if (!list) return null;
+  if (!list.stayers.includes(index)) return stay.height === null ? "to be paid out" : "paid out";
+  if (stay.signed_by.includes(index)) return "has signed";
+  if (list.ordered_by.includes(index)) return "has agreed";
+  return stay.lists.some((it) => it.ordered_by.includes(index))
+    ? "wants another list"
+    : "has not agreed";
+}
 
 function member(status, index) {
   const [isAwaited, isCut] = [status.summary.awaited, status.unreachable].map((all) =>
     all.includes(index),
   );
   const isRefusing = index === status.member && status.summary.situation === "refusing";
+  const part = partInStay(status, index);
   const notes = [
     index === status.member && "this node",
     isAwaited && (status.summary.situation === "slow" ? "slow" : "awaited"),
     isRefusing && "refusing",
     isCut && "no link",
+    part,
   ];
   const text = [named(index, status), ...notes.filter(Boolean)].join(" · ");
   // Only a member hears from peers, and in a group only its leader.
   const isUnheard = status.is_leaderless || status.membership !== "member";
-  if (hasPaid(status) || isUnheard) return { text, tone: "plain" };
+  if (hasPaid(status) || isUnheard || part?.endsWith("paid out")) return { text, tone: "plain" };
+  if (["has not agreed", "wants another list"].includes(part)) return { text, tone: "bad" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited || isRefusing ? "warn" : "good" };
 }

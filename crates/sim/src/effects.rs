@@ -51,7 +51,10 @@ impl World {
                 trace!(self, "node {node}: drops link {link}: {why}");
                 self.close_link(link, true);
             }
-            Effect::Executed(round) => return self.on_executed(node, &round),
+            Effect::Executed(round) => {
+                self.list_state_at_times(node);
+                return self.on_executed(node, &round);
+            }
             Effect::Knock { peer } => self.knock(node, peer),
             Effect::Append(record) => {
                 let is_first = process.unwritten.is_empty() && !process.is_log_failing;
@@ -72,9 +75,10 @@ impl World {
                     !matches!(job.kind(), JobKind::Compute | JobKind::Execute | JobKind::Intake);
                 let delay_us =
                     if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
-                let fixed_us =
-                    self.nodes[node].execution_us.filter(|_| job.kind() == JobKind::Execute);
-                self.schedule(node, fixed_us.unwrap_or(delay_us), Task::Run(job));
+                let (now_us, processor) = (self.now_us(), self.nodes[node].processor.as_mut());
+                let processor = processor.filter(|_| job.kind() == JobKind::Execute);
+                let delay_us = processor.map_or(delay_us, |it| it.run(job.transfers(), now_us));
+                self.schedule(node, delay_us, Task::Run(job));
             }
             Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}
             Effect::Answers(answers) => {

@@ -143,11 +143,17 @@ impl World {
             let process = this.process.as_mut().expect("it has just polled");
             let is_first = process.shown_height.is_none();
             if tip_age_ms.is_some() {
+                let has_jumped = |from: u64| from + headwater_lookout::LEASE_BLOCKS < tip.height;
                 let was_out = match process.shown_height.replace(tip.height) {
-                    Some(shown) => shown + headwater_lookout::LEASE_BLOCKS < tip.height,
-                    None => process.started_us + LATE_FIRST_ANSWER_US < now_us,
+                    Some(shown) => has_jumped(shown),
+                    None => {
+                        process.started_us + LATE_FIRST_ANSWER_US < now_us
+                            || process.stale_height.is_some_and(has_jumped)
+                    }
                 };
                 process.outage_ended_us = was_out.then_some(now_us).or(process.outage_ended_us);
+            } else {
+                process.stale_height = Some(sighting.view.tip.height);
             }
             let was_cut_short = process.poll.take().is_none() && process.last_tip.is_none();
             process.last_tip = Some(tip).filter(|_| !is_cut_short && !was_cut_short);

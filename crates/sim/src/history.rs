@@ -195,6 +195,18 @@ impl History {
                 let is_true = reads_as(truth.model.snapshot(*snapshot)?, request, value);
                 require!(P3, is_true, "{request:?} gave {value:?}, untrue of snapshot {snapshot}");
             }
+            (
+                Request::SavedSubEntries { account, asset, subs },
+                Reply::SavedSubEntries { snapshot, lists },
+            ) => {
+                let held = truth.model.snapshot(*snapshot)?.by_address();
+                for (sub, list) in subs.iter().zip(lists) {
+                    let held = held.get(&(account.sub_account(*sub), *asset));
+                    let is_true =
+                        list.iter().flatten().all(|it| held.is_some_and(|all| all.contains(it)));
+                    require!(P3, is_true, "{list:?} has an entry that snapshot {snapshot} lacks");
+                }
+            }
             (Request::Lookup { id }, Reply::Lookup(answer))
             | (Request::Receipt { id }, Reply::Receipt(Err(answer))) => {
                 if matches!(answer, Answer::Unknown | Answer::Forgotten) {

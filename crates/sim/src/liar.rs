@@ -71,6 +71,15 @@ fn made_up_seal(round: u64) -> Seal {
     Seal { round, version: SealVersion::V3(salt), chunks, clock_ms: 0, final_height: 0, proposals }
 }
 
+/// One that was made while the link was down comes with the greeting, and in no beat.
+fn peers_seal(message: &Message, me: usize) -> Option<&Seal> {
+    match message {
+        Message::Beat(beat) => beat.seal.as_ref(),
+        Message::Parcel { member, parcel, .. } if usize::from(*member) != me => Some(&parcel.seal),
+        _ => None,
+    }
+}
+
 impl World {
     pub(crate) fn liars(&self, head: usize) -> Vec<usize> {
         self.heads[head].seats.iter().copied().filter(|node| self.nodes[*node].lies).collect()
@@ -119,8 +128,9 @@ impl World {
         if self.nodes[node].lies {
             self.remember(node, event);
         }
-        if let Event::Message { link, message: Message::Beat(beat) } = event
-            && let Some(seal) = beat.seal.as_ref().filter(|_| self.is_telling(node, Lie::LowHeight))
+        if let Event::Message { link, message } = event
+            && let Some(seal) = peers_seal(message, self.nodes[node].member)
+            && self.is_telling(node, Lie::LowHeight)
             && seal.round > self.nodes[node].executed + 1
             && self.network.peer_on(*link).is_some_and(|from| !self.nodes[from].lies)
             && self.is_made_up(node, seal.round, true)

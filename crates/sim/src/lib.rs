@@ -35,12 +35,14 @@ mod history;
 mod keeping;
 mod liar;
 mod lie;
+mod load;
 mod members;
 mod model;
 mod network;
 mod node;
 mod orders;
 mod outsiders;
+mod partings;
 mod relays;
 mod rules;
 mod schemes;
@@ -62,13 +64,14 @@ pub use findings::{Paths, Promise, Verdict, Violation};
 pub use group::{GroupFault, name_of};
 pub use liar::Plot;
 pub use lie::Lie;
+pub use load::Processor;
 pub use members::simulate_members;
 pub use relays::SliceLie;
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};
 pub use stays::simulate_stays;
 pub use story::{
-    FIRST_AMENDING_SEED, FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, FIRST_TRADE_SEED,
-    Outcome, simulate,
+    FIRST_AMENDING_SEED, FIRST_GROUP_SEED, FIRST_LOAD_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED,
+    FIRST_TRADE_SEED, Outcome, simulate,
 };
 pub use sweep::{Sweep, sweep, sweep_with};
 pub use traffic::{Errand, forged};

@@ -64,6 +64,8 @@ pub enum Lie {
     OldSignatures,
     /// Seals other chunks than it has sent. Only scripts tell it.
     FalseChunks,
+    /// Seals every round that may be open, as soon as it may. Only worlds with slow members tell it.
+    RaceAhead,
     Slices(SliceLie),
 }
 
@@ -119,6 +121,7 @@ impl Lie {
                 | SplitBeats
                 | ForgedBeats
                 | OldSignatures
+                | RaceAhead
                 | Slices(_)
         )
     }
@@ -172,6 +175,7 @@ impl Lie {
             Self::CheckFlood => "lie: chunks for an old round",
             Self::KeepOldLinks => "lie: replaced process kept",
             Self::FalseBlame => "lie: false blame",
+            Self::RaceAhead => "lie: raced ahead",
             Self::Slices(lie) => lie.path(),
         }
     }

@@ -13,7 +13,7 @@ use crate::dice::Dice;
 use crate::group::Beats;
 use crate::network::{Packet, Socket};
 use crate::world::World;
-use crate::{Fault, Verdict};
+use crate::{Fault, Lie, Processor, Verdict};
 
 pub(crate) const EPOCH_MS: i64 = 1_800_000_000_000;
 pub(crate) const JOB_US: u64 = 200;
@@ -68,6 +68,8 @@ pub(crate) struct Process {
     /// The ledger's height at its last answer, and when that last rose by more than a lease.
     pub shown_height: Option<u64>,
     pub outage_ended_us: Option<u64>,
+    /// The last height that a stuck or lagging URL has shown it.
+    pub stale_height: Option<u64>,
     /// What fell due during a pause.
     backlog: Vec<Task>,
 }
@@ -88,6 +90,7 @@ pub struct Node {
     pub(crate) frozen_since_us: Option<u64>,
     pub(crate) has_clock_jumped: bool,
     pub(crate) backup: Option<FakeDisk>,
+    pub(crate) listed_state: Option<crate::partings::Listed>,
 
     pub(crate) paused: bool,
     pub(crate) ledger_cut: bool,
@@ -99,8 +102,8 @@ pub struct Node {
     pub sync_us: Option<u64>,
     /// Each takes just that long, so no lucky one ends a livelock.
     pub has_steady_syncs: bool,
-    /// How long a job takes to run a round, if a script says.
-    pub execution_us: Option<u64>,
+    /// With none, a round takes as long as any other job.
+    pub processor: Option<Processor>,
     /// A link to a peer breaks at any message of its own that is longer.
     pub breaks_links_above: Option<usize>,
     /// `bandwidth_to_peers` holds only on the way to this node.
@@ -169,13 +172,14 @@ impl Node {
             frozen_since_us: None,
             has_clock_jumped: false,
             backup: None,
+            listed_state: None,
             paused: false,
             ledger_cut: false,
             false_view: None,
             outage: None,
             has_slow_disk: false,
             sync_us: None,
-            execution_us: None,
+            processor: None,
             has_steady_syncs: false,
             breaks_links_above: None,
             thin_only_to: None,
@@ -353,9 +357,11 @@ impl World {
             has_held: false,
             shown_height: None,
             outage_ended_us: None,
+            stale_height: None,
             backlog: Vec::new(),
         });
         let beat = this.listed.map(|_| Task::Beat);
+        self.offer_listed_state(node);
         for task in [Task::Poll, Task::Dial, Task::CallTower].into_iter().chain(beat) {
             let delay_us = self.dice.up_to(self.setup.hiccup_us);
             self.schedule(node, delay_us, task);
@@ -469,10 +475,14 @@ impl World {
 
     fn poll(&mut self, node: usize) -> Verdict {
         let now = self.nodes[node].clock(self.agenda.now_us());
-        let lies = self.nodes[node].lies;
+        let (lies, races) = (self.nodes[node].lies, self.is_telling(node, Lie::RaceAhead));
+        self.paths.reach_if(races, Lie::RaceAhead.path());
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         process.will_poll = false;
         let effects = match lies {
+            _ if races => {
+                headwater_mutants::ignoring("seal-without-pause", || process.core.poll(now))
+            }
             // Its low heights come from views that it keeps from itself.
             true => headwater_mutants::ignoring("seal-on-an-old-view", || process.core.poll(now)),
             false => process.core.poll(now),

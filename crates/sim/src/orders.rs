@@ -24,11 +24,13 @@ impl Orders {
 impl World {
     pub fn order_close(&mut self, node: usize) -> Verdict {
         let asked_us = self.now_us();
+        // The poll that sends a refusal may also have that process's first hold.
+        let had_held = Vec::from_iter((0..self.nodes.len()).filter(|&it| self.has_held(it)));
         if let Some(Reply::Failed(Failure::Unvouched { best } | Failure::CloseInDoubt { best })) =
             self.last_word(node, Request::Close)?
         {
             if !self.was_left_to_itself(node, asked_us) {
-                self.check_refusal_to_close(node)?;
+                self.check_refusal_to_close(node, &had_held)?;
             }
             self.paths.reach("an order had to name its snapshot");
             let reply = self.last_word(node, Request::CloseFrom { least_snapshot: best })?;
@@ -105,10 +107,14 @@ impl World {
             && (asked_us + silence_us <= self.now_us() || self.leader_of(node).is_none())
     }
 
+    fn has_held(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|it| it.has_held)
+    }
+
     /// A lone node that has held has heard everyone. So has a group whose first three processes have.
-    fn check_refusal_to_close(&self, node: usize) -> Verdict {
+    fn check_refusal_to_close(&self, node: usize, had_held: &[usize]) -> Verdict {
         let this = &self.nodes[node];
-        let has_held = |&it: &usize| self.nodes[it].process.as_ref().is_some_and(|it| it.has_held);
+        let has_held = |it: &usize| had_held.contains(it) && self.has_held(*it);
         let is_well = |&it: &usize| {
             let mate = &self.nodes[it];
             mate.run == 1 && mate.process.is_some() && !mate.paused && mate.listed == this.listed

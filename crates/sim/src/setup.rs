@@ -55,6 +55,8 @@ pub struct Setup {
     pub terms: Terms,
     /// Operators approve one amendment of the terms after another.
     pub amends: bool,
+    /// Members are slowed down now and then, and overloaded.
+    pub is_loaded: bool,
     pub ledger: LedgerConfig,
     pub store: StoreConfig,
     pub tuning: Tuning,
@@ -79,6 +81,7 @@ impl Default for Setup {
             fuel: Fuel::AsPlanned,
             assets: 0,
             amends: false,
+            is_loaded: false,
             terms: Terms {
                 window_blocks: MIN_WINDOW_BLOCKS,
                 stall_limit_blocks: NO_STALL_LIMIT,

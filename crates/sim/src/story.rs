@@ -32,6 +32,9 @@ pub const FIRST_TRADE_SEED: u64 = 3_500_000_000;
 /// From here on, operators amend the terms again and again instead. Odd seeds have groups.
 pub const FIRST_AMENDING_SEED: u64 = 3_750_000_000;
 
+/// From here on, members are slow and overloaded instead. Odd seeds have groups.
+pub const FIRST_LOAD_SEED: u64 = 3_900_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
@@ -40,6 +43,10 @@ pub fn simulate(seed: u64) -> Outcome {
         .then(|| Scheme::of_seed(seed, &mut dice));
     let setup = match scheme {
         Some(scheme) => scheme.fit(setup, &mut dice),
+        None if seed >= FIRST_LOAD_SEED && seed % 2 == 1 => {
+            setup.with_load().with_groups(&mut dice)
+        }
+        None if seed >= FIRST_LOAD_SEED => setup.with_load(),
         None if seed >= FIRST_AMENDING_SEED => {
             let setup = Setup { amends: true, ..setup };
             if seed % 2 == 1 { setup.with_groups(&mut dice) } else { setup }
@@ -54,6 +61,7 @@ pub fn simulate(seed: u64) -> Outcome {
     }
     match World::new(setup, dice.any()) {
         Ok(mut world) => {
+            world.has_partings = seed % 8 >= 6;
             let verdict = match scheme {
                 Some(scheme) => world.suffer(scheme),
                 None => world.live().and_then(|()| world.end()),
@@ -105,6 +113,9 @@ impl World {
         let most_bursts = if self.dice.percent(10) { 80 } else { 24 };
         for _ in 0..self.dice.within(6..=most_bursts) {
             self.approve_new_terms();
+            if self.setup.is_loaded && self.dice.percent(25) {
+                self.overload_at_random()?;
+            }
             // Faults fall among requests, where they meet rounds that are under way.
             let round_us = 2 * (self.setup.delay_us + self.setup.sync_us);
             for _ in 0..self.dice.within(1..=10) {

@@ -106,7 +106,7 @@ impl World {
             let highest = this.durable_best.max(head.model.saved);
             tower.has_lost_data &= tower.number() < highest;
             let (memory, asked_us) = (tower.memory.clone(), process.for_tower.asked_us);
-            Event::Tower(Box::new(Reply { memory, obstacle, asked_us }))
+            Event::Tower(Box::new(Reply { memory, obstacle, asked_us, predates_stays: false }))
         };
         self.schedule(node, self.setup.delay_us + self.setup.sync_us, Task::Event(event));
     }

@@ -87,6 +87,7 @@ pub struct World {
     pub censor: fn(&Operation) -> bool,
     /// Every gateway passes views, and no offer.
     pub takes_no_offers: bool,
+    pub has_partings: bool,
     pub(crate) agenda: Agenda<Action>,
     pub(crate) network: Network,
     pub(crate) calls: Calls,
@@ -119,6 +120,7 @@ impl World {
             dice: Dice::new(seed),
             censor: |_| false,
             takes_no_offers: false,
+            has_partings: false,
             agenda: Agenda::new(),
             network: Network::default(),
             calls: Calls::default(),

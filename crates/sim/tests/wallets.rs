@@ -53,6 +53,18 @@ const PATHS: &[&str] = &[
 ];
 
 #[test]
+fn the_short_path_leaves_the_same_transfers_replies_and_cache_as_the_long_one() {
+    for seed in 0..300 {
+        let fingerprint = || simulate_wallets(seed).fingerprint;
+        assert_eq!(
+            Some(fingerprint()),
+            with_mutant("wallet-takes-no-short-path", fingerprint),
+            "{seed}"
+        );
+    }
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let found = sweep_with(simulate_wallets, 0..SEEDS, 4.try_into().ok(), 10);
     assert!(found.failures.is_empty(), "{:#?}", found.failures);
@@ -70,6 +82,13 @@ fn the_first_seeds_with_bold_thieves_keep_every_promise() {
 fn the_first_besieged_seeds_keep_every_promise() {
     let found =
         sweep_with(simulate_wallets, 100_000_000..100_000_000 + SEEDS, 4.try_into().ok(), 10);
+    assert!(found.failures.is_empty(), "{:#?}", found.failures);
+}
+
+#[test]
+fn the_first_divided_seeds_keep_every_promise() {
+    let found =
+        sweep_with(simulate_wallets, 500_000_000..500_000_000 + SEEDS, 4.try_into().ok(), 10);
     assert!(found.failures.is_empty(), "{:#?}", found.failures);
 }
 
@@ -141,11 +160,20 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         62_464_700,
         62_494_994,
         71_001_660,
+        72_053_064,
+        72_102_924,
         81_014_656,
+        82_032_033,
+        82_032_040,
+        82_074_329,
         170_076_420,
         170_284_893,
         300_013_658,
         300_098_161,
+        310_017_151,
+        320_008_169,
+        350_099_793,
+        370_020_460,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -243,12 +271,23 @@ caught_by_seeds! {
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }
 
+/// The firm's book has failed the id with its head, and a thief has ended it twice in other books.
 #[test]
-fn no_unpaid_ending_is_told_beside_an_older_payment() {
-    for seed in [72_053_064, 72_102_924] {
-        simulate_wallets(seed).verdict.unwrap();
-        let without =
-            with_mutant("wallet-hides-an-older-payment", || simulate_wallets(seed).verdict);
-        assert_eq!(without.unwrap().unwrap_err().promise, Promise::W2);
+#[should_panic(expected = "known issue: an unpaid id is refused for its rivals")]
+fn an_id_that_a_thief_has_ended_unpaid_in_two_books_keeps_its_status() {
+    if let Err(broken) = simulate_wallets(611_101_681).verdict {
+        assert!(broken.promise == Promise::W3 && broken.what.contains("Rivals"), "{broken:?}");
+        panic!("known issue: an unpaid id is refused for its rivals");
+    }
+}
+
+/// One wallet lacks history, and reads a thief's adopted payment as a stop. No link says so, and the other pays.
+#[test]
+#[should_panic(expected = "known issue: an id that was called stopped is paid")]
+fn an_id_that_one_wallet_has_called_stopped_for_a_thiefs_ending_is_paid_by_no_other() {
+    if let Err(broken) = simulate_wallets(611_401_546).verdict {
+        let is_it = broken.promise == Promise::W2 && broken.what.contains("after it was stopped");
+        assert!(is_it, "{broken:?}");
+        panic!("known issue: an id that was called stopped is paid");
     }
 }

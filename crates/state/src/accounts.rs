@@ -31,10 +31,6 @@ impl Records {
         if self.0.is_empty() { None } else { self.0.get(&address.account()).map(|it| it.0) }
     }
 
-    pub fn of_owner(&self, owner: PublicKey) -> impl Iterator<Item = (Address, Account)> {
-        self.0.iter().filter(move |it| it.0.owner == owner).map(|(address, it)| (*address, it.0))
-    }
-
     pub fn or_initial(&self, address: &Address) -> Account {
         let first = Account::initial(address);
         match self.get(address) {
@@ -73,6 +69,7 @@ pub struct Accounts {
 }
 
 /// The records of a frozen image.
+#[derive(Clone)]
 pub struct FrozenRecords {
     records: Records,
     leaves: Leaves,

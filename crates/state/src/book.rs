@@ -1,8 +1,11 @@
 //! The unspent entries, grouped by address and then by owner, in each asset by itself.
 
+mod fill;
+mod finder;
 mod frozen;
 pub mod item;
 mod load;
+mod lookahead;
 mod members;
 mod offers;
 mod prefetch;
@@ -18,9 +21,12 @@ use foldhash::quality::SeedableRandomState;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Address, Asset, Entry, EntryId, HeadEntry, Header, Manifest, PublicKey};
 
+pub use self::finder::{Finder, Found};
 use self::frozen::FormerLeaves;
 pub use self::frozen::{FrozenBook, OfferCount};
 pub use self::item::Contents;
+pub use self::lookahead::Lookahead;
+use self::members::Seatings;
 use self::offers::Offers;
 pub use self::offers::OpenOffer;
 use self::sub_accounts::SubAccounts;
@@ -49,6 +55,7 @@ pub struct Book {
     /// Slots of the other owners whose totals this round has changed, each with a change.
     touched: Vec<(u32, u64)>,
     charges: Charges,
+    seatings: Seatings,
     /// Only while it is frozen.
     former_leaves: Option<FormerLeaves>,
     hasher: KeyHasher,
@@ -69,20 +76,24 @@ impl KeyHasher {
         Self(SeedableRandomState::with_seed(seed, SharedSeed::global_random()))
     }
 
+    #[inline]
     fn key(&self, key: &[u8; 32]) -> u64 {
         self.0.hash_one(halves(key))
     }
 
+    #[inline]
     fn owner(&self, key: &[u8; 32], asset: u32) -> u64 {
         self.0.hash_one((halves(key), asset))
     }
 
+    #[inline]
     fn address(&self, address: &Address, asset: u32) -> u64 {
         let account = address.account.unwrap_or_default();
         self.0.hash_one((halves(&address.owner.0), halves(&account.0), address.number, asset))
     }
 }
 
+#[inline]
 fn halves(key: &[u8; 32]) -> (u128, u128) {
     bytemuck::cast::<_, [u128; 2]>(*key).into()
 }
@@ -93,21 +104,37 @@ fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
     Address { owner, account: account.key().map(PublicKey), number }
 }
 
+/// Empty, with room for a book that has these contents and grows a little. Each owner has an account,
+/// and each account an entry.
+fn tables(
+    Contents { items, newest }: Contents,
+) -> (Table<OwnerRecord>, Table<AccountRecord>, Table<EntryRecord>) {
+    let entries = Table::after(newest.entry, items.saturating_add(items / 2));
+    (Table::after(newest.owner, items / 3), Table::after(newest.account, items / 2), entries)
+}
+
 impl Book {
     pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
+        Self::expecting(manifest, hash_seed, 0)
+    }
+
+    /// It may soon have about so many `items`.
+    pub fn expecting(manifest: &Manifest, hash_seed: u64, items: u64) -> Self {
         let hasher = KeyHasher::new(hash_seed);
+        let (owners, accounts, entries) = tables(Contents { items, newest: <_>::default() });
         let mut book = Self {
             offers: Offers::new(hasher.clone()),
-            entries: Table::after(0),
-            accounts: Table::after(0),
+            entries,
+            accounts,
             sub_accounts: SubAccounts::default(),
-            owners: Table::after(0),
+            owners,
             all_owners: List::default(),
             members: manifest.members.iter().map(|card| card.keys.funds).collect(),
             totals: Totals::default(),
             tree: OwnerTree::default(),
             touched: Vec::new(),
             charges: [0; _],
+            seatings: Seatings::default(),
             former_leaves: None,
             hasher,
         };
@@ -125,9 +152,10 @@ impl Book {
         &self.charges
     }
 
+    #[inline]
     pub fn charge_of(&self, slot: Slot) -> Charge {
         match slot {
-            Slot::Entry(slot) => Charge(self.entries.slots[slot].charge.get()),
+            Slot::Entry(slot) => self.seatings.read(self.entries.slots[slot].charge.get()),
             Slot::Offer(sequence) => Charge(self.offers.all[&sequence].1.into()),
         }
     }
@@ -136,7 +164,11 @@ impl Book {
     #[inline]
     pub fn slot_of(&self, id: &EntryId) -> Option<Slot> {
         let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0));
-        slot.map(Slot::Entry).or_else(|| self.offers.find(id).map(|(at, _)| Slot::Offer(at)))
+        slot.map(Slot::Entry).or_else(|| self.offer_slot(id))
+    }
+
+    fn offer_slot(&self, id: &EntryId) -> Option<Slot> {
+        self.offers.find(id).map(|(at, _)| Slot::Offer(at))
     }
 
     #[inline]
@@ -151,16 +183,17 @@ impl Book {
     }
 
     #[inline]
-    pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: HeadEntry, charge: Charge) {
+    pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: &HeadEntry, charge: Charge) {
         self.charges[charge.0 as usize] += 1;
-        let Some(offer) = offer else { return self.add_entry(id, &entry, charge) };
+        let Some(offer) = offer else { return self.add_entry(id, entry, charge) };
         self.offers.last_sequence += 1;
-        let open = OpenOffer { id: *id, entry, offer: *offer };
+        let open = OpenOffer { id: *id, entry: *entry, offer: **offer };
         self.offers.insert(self.offers.last_sequence, open, charge.0 as u8);
-        let owner = self.owner_of(&entry);
+        let owner = self.owner_of(entry);
         self.add_to_total(owner, entry.amount);
     }
 
+    #[inline]
     pub fn spend(&mut self, slot: Slot) {
         self.charges[self.charge_of(slot).0 as usize] -= 1;
         match slot {
@@ -173,17 +206,19 @@ impl Book {
         }
     }
 
+    #[inline]
     fn add_entry(&mut self, id: &EntryId, entry: &Entry, charge: Charge) {
         let Entry { amount, ref address, asset } = *entry;
         let slot = self.find_account(address, asset).unwrap_or_else(|| self.add_account(entry));
         let account = &self.accounts.slots[slot];
-        let fill = |it: &EntryRecord| it.fill(&id.0, amount, slot, charge);
+        let fill = |it: &EntryRecord| it.fill(&id.0, amount, slot, self.seatings.stamp(charge));
         self.entries.insert(&account.entries, self.hasher.key(&id.0), fill);
         account.balance.add(amount);
         self.sub_accounts.count(account, amount, 1);
         self.add_to_total(account.owner.get(), amount);
     }
 
+    #[inline]
     fn spend_entry(&mut self, slot: u32) {
         let entry = &self.entries.slots[slot];
         let (id, amount, account_slot) = (entry.id.get(), entry.amount.get(), entry.account.get());
@@ -226,18 +261,14 @@ impl Book {
         if !header.is_v1() {
             touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence.get());
         }
-        for (slot, _) in touched {
+        for (slot, _) in touched.drain(..) {
             let owner = &self.owners.slots[slot];
             let leaf = owner.leaf.get();
             match owner.is_empty() {
                 true => {
                     if leaf != NO_SLOT {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
-                        let field = &self.owners.slots[moved].leaf;
-                        if let Some(former) = &self.former_leaves {
-                            former.lock().entry(moved).or_insert(field.get());
-                        }
-                        field.set(leaf);
+                        self.leaf_to_change(moved).set(leaf);
                     }
                     let hash = self.hasher.owner(&owner.key.get(), owner.asset.get());
                     self.owners.remove(&self.all_owners, hash, slot);
@@ -245,6 +276,7 @@ impl Book {
                 false => owner.leaf.set(self.tree.push(slot)),
             }
         }
+        self.touched = touched;
         header.other_owners.count = self.tree.count();
         self.totals.write(self.members.len(), header);
     }
@@ -265,6 +297,7 @@ impl Book {
         Entry { amount, address: address_of(account, owner), asset: Asset(owner.asset.get()) }
     }
 
+    #[inline]
     fn find_account(&self, address: &Address, Asset(asset): Asset) -> Option<u32> {
         self.accounts.find(self.hasher.address(address, asset), |found| {
             let owner = &self.owners.slots[found.owner.get()];
@@ -302,6 +335,7 @@ impl Book {
         self.owners.insert(&self.all_owners, self.hasher.owner(&key.0, asset.0), fill)
     }
 
+    #[inline]
     fn add_to_total(&mut self, slot: u32, amount: u64) {
         let owner = &self.owners.slots[slot];
         owner.total.add(amount);

@@ -152,7 +152,7 @@ impl Checked {
         }
     }
 
-    fn mark_forged(&mut self) {
+    pub(crate) fn mark_forged(&mut self) {
         if matches!(self.outcome, Outcome::Sound(_)) {
             self.outcome = Outcome::Forged;
             self.output_ids.clear();

@@ -1,13 +1,15 @@
 //! All that judging some transfers needs of the state, copied out so that rounds can go on.
 
-use headwater_format::{HeadEntry, Header};
+use headwater_format::{EntryId, HeadEntry, Header};
 
 use crate::accounts::Records;
 use crate::book::Charges;
-use crate::checked::take_group;
 use crate::room::{RecordsMade, Rooms, WithdrawalLanes};
 use crate::stay::PaidOut;
 use crate::{Checked, State};
+
+/// All that so many touch fits in a core's own cache.
+const PREFETCHED_INPUTS: usize = 128;
 
 /// The state after one round, as far as some transfers' inputs go.
 pub struct Excerpt {
@@ -26,15 +28,35 @@ pub struct Excerpt {
     ends: Vec<usize>,
 }
 
+/// The money inputs of some transfers, read from their bytes before the state's lock is taken.
+pub struct Wanted {
+    ids: Vec<EntryId>,
+    /// Where each transfer's end.
+    ends: Vec<usize>,
+}
+
+impl Wanted {
+    pub fn by(transfers: &[&Checked]) -> Self {
+        let mut ids = Vec::with_capacity(2 * transfers.len());
+        let end = |one: &&Checked| {
+            ids.extend_from_slice(one.money_inputs());
+            ids.len()
+        };
+        let ends = transfers.iter().map(end).collect();
+        Self { ids, ends }
+    }
+}
+
 impl State {
-    pub fn excerpt(&self, mut transfers: &[&Checked]) -> Excerpt {
-        let (mut inputs, mut ends) = (Vec::with_capacity(2 * transfers.len()), Vec::new());
-        while let group @ [_, ..] = take_group(&mut transfers) {
-            self.book.prefetch_inputs(group.iter().flat_map(|one| one.money_inputs()));
-            for one in group {
-                inputs.extend(one.money_inputs().iter().map(|id| self.entry(id)));
-                ends.push(inputs.len());
-            }
+    pub fn excerpt(&self, transfers: &[&Checked]) -> Excerpt {
+        self.excerpt_of(Wanted::by(transfers))
+    }
+
+    pub fn excerpt_of(&self, Wanted { ids, ends }: Wanted) -> Excerpt {
+        let mut inputs = Vec::with_capacity(ids.len());
+        for group in ids.chunks(PREFETCHED_INPUTS) {
+            self.book.prefetch_inputs(group.iter());
+            inputs.extend(group.iter().map(|id| self.entry(id)));
         }
         let Rooms { max_entries, entry_count, charges, withdrawal_lanes, unpaid, .. } =
             self.rooms();

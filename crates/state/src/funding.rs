@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED, MAX_UNPAID};
@@ -77,7 +77,7 @@ impl Funding {
                     // The ledger already holds this money, so no limit of the head may refuse it.
                     for (index, entry) in entries.iter().enumerate() {
                         let id = EntryId::of_deposit(*id, index);
-                        book.add(&id, (*entry).into(), Charge::NONE);
+                        book.add(&id, &(*entry).into(), Charge::NONE);
                         *match entry.asset {
                             Asset::COIN => &mut header.deposits.total,
                             asset => &mut header.asset_mut(asset).deposited,
@@ -123,8 +123,13 @@ impl Funding {
     }
 
     pub fn close_round(&self, header: &mut Header) {
-        header.deposits.approved = approved_hash(&self.approved());
-        header.withdrawals.unpaid = unpaid_hash(&self.unpaid);
+        // Both lists are empty after most rounds.
+        static OF_NONE: LazyLock<[Hash; 2]> =
+            LazyLock::new(|| [approved_hash(&[]), unpaid_hash(&[])]);
+        header.deposits.approved =
+            if self.approved.is_empty() { OF_NONE[0] } else { approved_hash(&self.approved()) };
+        header.withdrawals.unpaid =
+            if self.unpaid.is_empty() { OF_NONE[1] } else { unpaid_hash(&self.unpaid) };
     }
 
     fn approve(&mut self, proposed: &[DepositId], height: u64) {

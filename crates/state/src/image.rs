@@ -54,10 +54,17 @@ pub struct Image {
     listing: Arc<Mutex<Option<Listing>>>,
 }
 
+/// Two images of one round. Memory is held until each that is wanted is over.
+pub(crate) struct Frozen {
+    checkpoint: Image,
+    parting: Image,
+    is_parting_wanted: bool,
+}
+
 struct Listing {
     steps_left: usize,
     pieces: usize,
-    /// The first piece, and any that were listed ahead.
+    /// The pieces that come before the book's.
     ready: VecDeque<Vec<u8>>,
     book: FrozenBook,
     records: FrozenRecords,
@@ -91,13 +98,6 @@ impl Image {
         pieces
     }
 
-    /// Lists the book's items into memory, as the records that they come from are about to change.
-    pub(crate) fn detach(&self) {
-        if let Some(Listing { ready, book, .. }) = &mut *self.listing.lock() {
-            ready.extend(std::iter::from_fn(|| book.next_items()));
-        }
-    }
-
     /// Ends it unlisted. Waits for a step that another thread is taking.
     pub fn abandon(&self) {
         *self.listing.lock() = None;
@@ -115,18 +115,41 @@ pub fn damaged(why: &str) -> io::Error {
 impl State {
     /// The image that has yet to be listed, or is being listed.
     pub fn image(&self) -> Option<&Image> {
-        self.image.as_ref().filter(|image| !image.is_over())
+        self.frozen.as_ref().map(|it| &it.checkpoint).filter(|image| !image.is_over())
+    }
+
+    /// An image that is no checkpoint, for the program that takes this one's place. It is of the
+    /// present round, unless a checkpoint is being listed: only one round can be frozen at a time.
+    /// The caller must list or abandon it.
+    pub fn parting_image(&mut self) -> Option<Image> {
+        self.thaw_if_listed();
+        if self.frozen.is_none() && !self.header.is_v1() {
+            self.freeze();
+            self.image()?.abandon();
+        }
+        let frozen = self.frozen.as_mut()?;
+        let was_wanted = std::mem::replace(&mut frozen.is_parting_wanted, true);
+        (!was_wanted).then(|| frozen.parting.clone())
+    }
+
+    /// For a state from a parting image, in whose round a checkpoint may have fallen due.
+    pub fn freeze_if_due(&mut self) {
+        if self.pending_checkpoint() == Some(self.header.number) {
+            self.freeze();
+        }
     }
 
     pub(crate) fn thaw_if_listed(&mut self) {
-        if self.image().is_none() {
+        let is_parting = |it: &Frozen| it.is_parting_wanted && !it.parting.is_over();
+        if self.image().is_none() && !self.frozen.as_ref().is_some_and(is_parting) {
             self.thaw();
         }
     }
 
     pub(crate) fn thaw(&mut self) {
-        if let Some(image) = self.image.take() {
-            image.abandon();
+        if let Some(Frozen { checkpoint, parting, .. }) = self.frozen.take() {
+            checkpoint.abandon();
+            parting.abandon();
             self.book.thaw();
         }
     }
@@ -212,8 +235,12 @@ impl State {
             first_piece.into_iter().chain(self.funding.lists.pieces()).collect();
         let pieces = ready.len() + contents.pieces() + records.count().pieces() + offers.pieces();
         let steps = pieces + book.sorting_steps().saturating_sub(UNCOUNTED_STEPS);
-        let listing = Listing { steps_left: steps, pieces, ready, book, records };
-        let listing = Arc::new(Mutex::new(Some(listing)));
-        self.image = Some(Image { number: self.header.number, steps, listing });
+        let [checkpoint, parting] = [book.anew(), book].map(|book| {
+            let (ready, records) = (ready.clone(), records.clone());
+            let listing = Listing { steps_left: steps, pieces, ready, book, records };
+            let listing = Arc::new(Mutex::new(Some(listing)));
+            Image { number: self.header.number, steps, listing }
+        });
+        self.frozen = Some(Frozen { checkpoint, parting, is_parting_wanted: false });
     }
 }

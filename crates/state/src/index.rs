@@ -6,8 +6,9 @@
 
 use wide::u32x8;
 
-use crate::errand::Errand;
-use crate::shared::prefetch;
+use crate::in_order::map_all;
+use crate::records::NO_SLOT;
+use crate::shared::{Requests, prefetch};
 
 const SHARDS: usize = 512;
 const BUCKET_CELLS: usize = 7;
@@ -15,10 +16,8 @@ const BUCKET_CELLS: usize = 7;
 const MAX_LOAD: usize = 4;
 /// The tag of an empty cell.
 const EMPTY: u32 = 0;
-/// A restored index with so many keys is built by several threads.
-const LONG_BUILD_KEYS: usize = 100_000;
-const BUILDERS: usize = 4;
-const MOST_EXPECTED: usize = 1 << 25;
+/// A thread builds so many shards of a restored index in a row.
+const BUILT_TOGETHER: usize = 16;
 
 pub struct Index {
     shards: Box<[Shard; SHARDS]>,
@@ -42,6 +41,7 @@ struct Bucket {
     passed: u32,
 }
 
+#[inline]
 fn split(hash: u64) -> (usize, u32) {
     (hash as usize % SHARDS, (hash >> 32) as u32 | 1)
 }
@@ -50,28 +50,16 @@ fn split(hash: u64) -> (usize, u32) {
 pub struct Unplaced(Vec<Vec<(u32, u32)>>);
 
 impl Unplaced {
-    /// With room for about so many, as a guess that may be wrong.
+    /// With room for about so many, though some shards get more than their share.
     pub fn expecting(keys: usize) -> Self {
-        Self((0..SHARDS).map(|_| Vec::with_capacity(keys.min(MOST_EXPECTED) / SHARDS)).collect())
+        let share = keys / SHARDS;
+        Self((0..SHARDS).map(|_| Vec::with_capacity(share + 2 * share.isqrt())).collect())
     }
 
+    #[inline]
     pub fn push(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
         self.0[number].push((tag, slot));
-    }
-}
-
-impl From<Unplaced> for Index {
-    fn from(Unplaced(all): Unplaced) -> Self {
-        let (is_long, mut all) =
-            (all[0].len() * SHARDS >= LONG_BUILD_KEYS, all.into_iter().enumerate());
-        let errands = [(); BUILDERS].map(|()| {
-            let some: Vec<_> = all.by_ref().take(SHARDS / BUILDERS).collect();
-            Errand::new(is_long, || Vec::from_iter(some.into_iter().map(Shard::of)))
-        });
-        let (mut index, built) = (Self::default(), errands.into_iter().flat_map(Errand::finish));
-        index.shards.iter_mut().zip(built).for_each(|(shard, built)| *shard = built);
-        index
     }
 }
 
@@ -82,6 +70,15 @@ impl Default for Index {
 }
 
 impl Index {
+    pub fn of(threads: usize, keys: &[Unplaced]) -> Self {
+        let shard = |number| Shard::of(number, keys.iter().map(move |it| &it.0[number][..]));
+        let build = |first| Vec::from_iter((first..first + BUILT_TOGETHER).map(shard));
+        let built = map_all(threads, (0..SHARDS).step_by(BUILT_TOGETHER), build);
+        let mut index = Self::default();
+        index.shards.iter_mut().zip(built.into_iter().flatten()).for_each(|(it, new)| *it = new);
+        index
+    }
+
     /// Starts loading the buckets of all these hashes.
     pub fn prefetch(&self, hashes: &[u64]) {
         for (number, tag) in hashes.iter().copied().map(split) {
@@ -100,16 +97,48 @@ impl Index {
         }
     }
 
-    #[inline]
-    pub fn find(&self, hash: u64, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
+    #[inline(always)]
+    pub fn want(&self, hash: u64, wanted: &mut Requests) {
+        let (number, tag) = split(hash);
+        let shard = &self.shards[number];
+        shard.buckets.get(shard.home(tag)).inspect(|it| wanted.add(*it));
+    }
+
+    /// The slot that most likely has this hash, if that is in its home. Or else `NO_SLOT`, and the
+    /// next bucket is wanted.
+    #[inline(always)]
+    pub fn likely(&self, hash: u64, wanted: &mut Requests) -> u32 {
+        let (number, tag) = split(hash);
+        let (shard, home) = (&self.shards[number], self.shards[number].home(tag));
+        let Some(bucket) = shard.buckets.get(home) else { return NO_SLOT };
+        let Some(cell) = bucket.cells(tag).next() else {
+            wanted.add(&shard.buckets[shard.after(home)]);
+            return NO_SLOT;
+        };
+        bucket.slots[cell]
+    }
+
+    #[inline(always)]
+    pub fn find(&self, hash: u64, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
+        let (at, cell) = self.locate(hash, is_match)?;
+        Some(self.shards[split(hash).0].buckets[at].slots[cell])
+    }
+
+    /// Its bucket, and its cell there.
+    #[inline(always)]
+    fn locate(&self, hash: u64, mut is_match: impl FnMut(u32) -> bool) -> Option<(usize, usize)> {
         let (number, tag) = split(hash);
         let shard = &self.shards[number];
         let mut at = shard.home(tag);
         for _ in 0..shard.buckets.len() {
             let bucket = &shard.buckets[at];
-            let found = bucket.cells(tag).map(|it| bucket.slots[it]).find(|&it| is_match(it));
-            if found.is_some() || bucket.passed == 0 {
-                return found;
+            for cell in bucket.cells(tag) {
+                if is_match(bucket.slots[cell]) {
+                    return Some((at, cell));
+                }
+            }
+            if bucket.passed == 0 {
+                return None;
             }
             at = shard.after(at);
         }
@@ -128,6 +157,14 @@ impl Index {
             buckets => shard.resize(buckets + buckets.div_ceil(2)),
         }
         shard.place(tag, slot);
+    }
+
+    /// Does nothing unless the hash has the `old` slot.
+    #[inline]
+    pub fn replace(&mut self, hash: u64, old: u32, new: u32) {
+        if let Some((at, cell)) = self.locate(hash, |slot| slot == old) {
+            self.shards[split(hash).0].buckets[at].slots[cell] = new;
+        }
     }
 
     /// The slot must have been inserted with this hash.
@@ -168,19 +205,21 @@ impl Bucket {
 }
 
 impl Shard {
-    fn of((number, cells): (usize, Vec<(u32, u32)>)) -> Self {
-        let mut shard = Self { used: cells.len(), ..Self::default() };
-        if !cells.is_empty() {
-            shard.resize(staggered(cells.len() * 21 / 20 / MAX_LOAD + 1, number));
+    fn of<'a>(number: usize, cells: impl Iterator<Item = &'a [(u32, u32)]> + Clone) -> Self {
+        let mut shard = Self { used: cells.clone().map(<[_]>::len).sum(), ..Self::default() };
+        if shard.used > 0 {
+            shard.resize(staggered(shard.used * 21 / 20 / MAX_LOAD + 1, number));
         }
-        cells.into_iter().for_each(|(tag, slot)| shard.place(tag, slot));
+        cells.flatten().for_each(|&(tag, slot)| shard.place(tag, slot));
         shard
     }
 
+    #[inline]
     fn home(&self, tag: u32) -> usize {
         (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }
 
+    #[inline]
     fn after(&self, at: usize) -> usize {
         if at + 1 == self.buckets.len() { 0 } else { at + 1 }
     }

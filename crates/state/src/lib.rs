@@ -11,7 +11,9 @@ mod excerpt;
 mod fifo_map;
 mod funding;
 mod image;
+mod in_order;
 mod index;
+mod moves;
 mod own_lane;
 mod owner_tree;
 mod pages;
@@ -40,14 +42,15 @@ pub use crate::book::OpenOffer;
 pub use crate::checked::{
     Checked, Forgeries, check_shared, check_transfers, recall_checks, recall_shared,
 };
-pub use crate::excerpt::Excerpt;
+pub use crate::excerpt::{Excerpt, Wanted};
 pub use crate::fifo_map::FifoMap;
 use crate::funding::Funding;
 pub use crate::image::{Image, money_in_image};
+pub use crate::in_order::{map_in_order, threads_for};
 pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
 pub use crate::pages::Pages;
-pub use crate::redo::Recalled;
+pub use crate::redo::{Logged, Recalled};
 pub use crate::room::Room;
 use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
@@ -67,7 +70,7 @@ pub struct State {
     max_entries: u64,
     checkpoint_transfers: u64,
     paid_out: PaidOut,
-    image: Option<Image>,
+    frozen: Option<image::Frozen>,
 }
 
 impl State {
@@ -87,7 +90,7 @@ impl State {
             max_entries: manifest.terms.max_entries,
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
             paid_out: PaidOut::default(),
-            image: None,
+            frozen: None,
         }
     }
 
@@ -149,6 +152,16 @@ impl State {
         self.book.entries(address, asset, after, limit)
     }
 
+    /// Entries are numbered from 1 as they are made. This walks all of the address's, and is 0 for none.
+    pub fn newest_entry(&self, address: &Address, asset: Asset) -> u64 {
+        self.book.newest_entry(address, asset)
+    }
+
+    /// The number of the last that was made.
+    pub fn last_entry(&self) -> u64 {
+        self.book.last_entry()
+    }
+
     /// As [`Self::balance`], for an account together with its sub-accounts.
     pub fn account_balance(&self, account: &Address, asset: Asset) -> (u64, u64) {
         self.book.account_balance(account, asset)
@@ -201,11 +214,6 @@ impl State {
     /// The record of this address's account, if a link or a `Rekey` has made one.
     pub fn record(&self, address: &Address) -> Option<Account> {
         self.accounts.records().get(address)
-    }
-
-    /// It looks through every owner's.
-    pub fn records_of(&self, owner: PublicKey) -> impl Iterator<Item = (Address, Account)> {
-        self.accounts.records().of_owner(owner)
     }
 
     /// An account of `owner` from which a key can spend that is not in its address.

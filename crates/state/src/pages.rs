@@ -82,7 +82,7 @@ impl Pages {
                 credited += 1;
                 for (index, entry) in entries.iter().enumerate() {
                     let id = EntryId::of_deposit(*id, index);
-                    self.book.add(&id, (*entry).into(), Charge::NONE);
+                    self.book.add(&id, &(*entry).into(), Charge::NONE);
                 }
             }
         }
@@ -108,7 +108,7 @@ impl Pages {
         self.accounts.apply(id, &transfer.view(), self.header.inputs);
         for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
             let id = EntryId::of_output(id, index);
-            self.book.add(&id, output.head_entry(), Charge::NONE);
+            self.book.add(&id, &output.head_entry(), Charge::NONE);
         }
         transfer.body.view().list().into_iter().for_each(|it| self.lists.push(it));
         slots.into_iter().for_each(|slot| self.book.spend(slot));

@@ -33,7 +33,7 @@ fn state_of(size: u32, firm: Address) -> State {
             let offer = Offer { taker: Address::owner_only(key(1)), price: None, until: None };
             let (entry, offer) = (Entry::new(1, address(number)), is_offer.then(|| offer.into()));
             made += 1;
-            state.book.add(&EntryId(key(made).0), HeadEntry { entry, offer }, Charge::NONE);
+            state.book.add(&EntryId(key(made).0), &HeadEntry { entry, offer }, Charge::NONE);
         }
     };
     add(&|_| firm, false);

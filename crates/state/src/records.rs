@@ -1,5 +1,6 @@
 //! The fixed-size records of the state.
 
+use bytemuck::Zeroable;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Asset, PublicKey};
 
@@ -10,7 +11,7 @@ pub const NO_SLOT: u32 = u32::MAX;
 pub const OTHERS: u32 = MAX_MEMBERS as u32;
 
 /// A record's place in its parent's list.
-#[derive(Default)]
+#[derive(Zeroable)]
 pub struct Link {
     /// Rises with each record made in a table.
     pub sequence: U64,
@@ -20,6 +21,7 @@ pub struct Link {
 }
 
 /// A parent's records, oldest first.
+#[derive(Zeroable)]
 pub struct List {
     pub first: U32,
     pub last: U32,
@@ -28,14 +30,17 @@ pub struct List {
 
 impl Default for List {
     fn default() -> Self {
-        let (first, last, len) = Default::default();
-        let list = Self { first, last, len };
-        list.set([NO_SLOT, NO_SLOT, 0]);
+        let list = Self::zeroed();
+        list.clear();
         list
     }
 }
 
 impl List {
+    pub fn clear(&self) {
+        self.set([NO_SLOT, NO_SLOT, 0]);
+    }
+
     pub fn set(&self, [first, last, len]: [u32; 3]) {
         self.first.set(first);
         self.last.set(last);
@@ -43,8 +48,7 @@ impl List {
     }
 }
 
-/// One goes only once its own list is empty, so the next in its slot finds an empty list.
-pub trait Record: Default {
+pub trait Record: Zeroable + Send + Sync {
     fn link(&self) -> &Link;
     /// The slot, in the table above, of the record whose list this one is in.
     fn parent(&self) -> u32;
@@ -64,18 +68,19 @@ impl Charge {
 }
 
 /// One cache line.
-#[derive(Default)]
+#[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct EntryRecord {
     pub id: Key,
     pub amount: U64,
     pub link: Link,
     pub account: U32,
+    /// With a stamp, once a firm has left. Only the book's seatings can read it.
     pub charge: U32,
 }
 
 /// An address that has entries of its owner record's asset.
-#[derive(Default)]
+#[derive(Zeroable)]
 #[repr(C, align(16))]
 pub struct AccountRecord {
     pub key: Key,
@@ -90,7 +95,7 @@ pub struct AccountRecord {
 }
 
 /// What one owner has of one asset. Its accounts and their entries are all of that asset.
-#[derive(Default)]
+#[derive(Zeroable)]
 #[repr(C, align(16))]
 pub struct OwnerRecord {
     pub key: Key,
@@ -105,6 +110,7 @@ pub struct OwnerRecord {
 }
 
 impl EntryRecord {
+    #[inline]
     pub fn fill(&self, id: &[u8; 32], amount: u64, account: u32, charge: Charge) {
         self.id.set(id);
         self.amount.set(amount);
@@ -114,14 +120,17 @@ impl EntryRecord {
 }
 
 impl AccountRecord {
+    #[inline]
     pub fn fill(&self, key: Option<[u8; 32]>, number: u32, owner: u32) {
         self.key.set(&key.unwrap_or_default());
         self.balance.set(0);
+        self.entries.clear();
         self.owner.set(owner);
         self.has_key.set(key.is_some().into());
         self.number.set(number);
     }
 
+    #[inline]
     pub fn key(&self) -> Option<[u8; 32]> {
         (self.has_key.get() != 0).then(|| self.key.get())
     }
@@ -134,9 +143,11 @@ impl OwnerRecord {
     }
 
     /// `members` are the funds keys, in order.
+    #[inline]
     pub fn fill(&self, key: &[u8; 32], Asset(asset): Asset, leaf: u32, members: &[PublicKey]) {
         self.key.set(key);
         self.total.set(0);
+        self.accounts.clear();
         self.leaf.set(leaf);
         self.asset.set(asset);
         self.member.set(members.iter().position(|it| it.0 == *key).map_or(OTHERS, |it| it as u32));
@@ -147,14 +158,17 @@ impl OwnerRecord {
 macro_rules! record {
     ($name:ident, $parent:expr $(, $last:ident)?) => {
         impl Record for $name {
+            #[inline]
             fn link(&self) -> &Link {
                 &self.link
             }
 
+            #[inline]
             fn parent(&self) -> u32 {
                 $parent(self)
             }
 
+            #[inline]
             fn prefetch(&self) {
                 prefetch(self);
                 $(prefetch(&self.$last);)?

@@ -1,8 +1,10 @@
 //! The rules of one round.
 
+use std::borrow::Borrow;
+
 use headwater_format::{
-    BodyView, Chunk, Debit, Entry, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel,
-    Round, RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order,
+    BodyView, Chunk, Debit, Entry, EntryId, HeadEntry, HeadEvent, Header, Invalid, OutputView,
+    Parcel, Round, RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order,
     next_ledger_height, sealed_version,
 };
 use headwater_mutants::mutant;
@@ -13,13 +15,32 @@ use crate::records::Charge;
 use crate::roots::Applied;
 use crate::{Room, State};
 
-/// How much work a round's transfers need.
+/// How much work a transfer needs.
 pub(crate) enum Run<'a> {
-    /// They are judged, and noted for the header's roots.
-    Noting(&'a mut Applied),
+    /// It is judged, and noted for the header's roots as the one at this position.
+    Noting(&'a mut Applied, u32),
     Judging,
-    /// A certified header says that all of them were applied.
-    AllApplied,
+    /// A certified round has applied it.
+    Applying,
+}
+
+/// The inputs of the transfer in hand. It is used again for the next.
+#[derive(Default)]
+pub(crate) struct Spent {
+    slots: Vec<Slot>,
+    entries: Vec<HeadEntry>,
+}
+
+impl Spent {
+    /// Takes the place of each of a transfer's money inputs.
+    #[inline]
+    pub fn begin(&mut self, slots: impl Iterator<Item = Option<Slot>>) -> Result<(), Invalid> {
+        self.slots.clear();
+        for slot in slots {
+            self.slots.push(slot.ok_or(Invalid::InputMissing)?);
+        }
+        Ok(())
+    }
 }
 
 impl State {
@@ -85,7 +106,11 @@ impl State {
             self.schedule.leave_version_1();
         }
         let mut applied = Applied::with_capacity(checked.len());
-        let mut results = self.advance(&inputs, checked, height, Run::Noting(&mut applied));
+        let mut results = RoundResults::default();
+        self.advance(&inputs, height, |state| {
+            results = state.run_lanes(checked, &inputs, &mut applied);
+            checked.len() - results.skipped.len()
+        });
         let hashing = applied.hash(&self.header, &inputs.events);
         self.book.write_root(&mut self.header);
         self.accounts.write_root(&mut self.header);
@@ -100,16 +125,16 @@ impl State {
         self.execute(inputs.parcels, inputs.events, &checked.iter().collect::<Vec<_>>())
     }
 
-    /// All of a round that the header has begun, but for its roots and its checkpoints.
+    /// All of a round that the header has begun, but for its roots and its checkpoints. `run_lanes`
+    /// says how many transfers it has applied.
     pub(crate) fn advance(
         &mut self,
         inputs: &RoundInputs,
-        checked: &[&Checked],
         height: u64,
-        run: Run,
-    ) -> RoundResults {
+        run_lanes: impl FnOnce(&mut Self) -> usize,
+    ) {
         if self.end_if_derived(inputs) {
-            return RoundResults::default();
+            return;
         }
         self.turn_if_due();
         let header = &mut self.header;
@@ -117,27 +142,24 @@ impl State {
         header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
         self.funding.open_round(inputs, header, &mut self.book);
         self.withdrawal_lanes.forget_old(header);
-        let results = self.run_lanes(checked, inputs, run);
-        self.header.transfer_count = (checked.len() - results.skipped.len()) as u32;
+        self.header.transfer_count = run_lanes(self) as u32;
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
         self.header.advance_amendment(inputs);
-        results
     }
 
     fn run_lanes(
         &mut self,
         checked: &[&Checked],
         inputs: &RoundInputs,
-        mut run: Run,
+        applied: &mut Applied,
     ) -> RoundResults {
         let mut results =
             RoundResults { ids: Vec::with_capacity(checked.len()), ..RoundResults::default() };
-        let (mut slots, mut entries) = (Vec::new(), Vec::new());
         let lanes = lane_order(inputs.number, inputs.parcels.len()).flat_map(|lane| {
             std::iter::repeat_n(lane, inputs.parcels[lane].chunks.iter().map(Chunk::count).sum())
         });
-        let (mut rest, mut loaded) = (checked, 0);
+        let (mut rest, mut loaded, mut spent) = (checked, 0, Spent::default());
         let mut next = take_group(&mut rest);
         next.iter().for_each(|one| one.prefetch());
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
@@ -148,28 +170,46 @@ impl State {
             }
             results.ids.push(one.id);
             let outcome = one.sound().and_then(|sound| {
-                let ids = sound.transfer.body.money_inputs();
-                slots.clear();
-                for id in ids {
-                    slots.push(self.book.slot_of(id).ok_or(Invalid::InputMissing)?);
-                }
-                if !matches!(run, Run::AllApplied) {
-                    entries.clear();
-                    entries.extend(slots.iter().map(|&slot| self.book.entry_in(slot)));
-                    self.judge(lane, &sound, &entries)?;
-                }
-                self.apply(lane, one.id, &sound, &slots);
-                if let Run::Noting(applied) = &mut run {
-                    applied.push(one.id, sound.transfer.witnesses);
-                    for (id, entry) in ids.iter().zip(entries.drain(..)) {
-                        Debit::note(&mut applied.debits, position, id, entry);
-                    }
-                }
-                Ok(())
+                spent.begin(
+                    sound.transfer.body.money_inputs().iter().map(|it| self.book.slot_of(it)),
+                )?;
+                self.run_transfer(
+                    lane,
+                    one.id,
+                    &sound,
+                    &mut spent,
+                    &mut Run::Noting(applied, position),
+                )
             });
             results.skipped.extend(outcome.err().map(|reason| (position, reason)));
         }
         results
+    }
+
+    /// Its inputs have been found.
+    #[inline(always)]
+    pub(crate) fn run_transfer(
+        &mut self,
+        lane: usize,
+        id: TransferId,
+        sound: &Sound,
+        spent: &mut Spent,
+        run: &mut Run,
+    ) -> Result<(), Invalid> {
+        if !matches!(run, Run::Applying) {
+            spent.entries.clear();
+            spent.entries.extend(spent.slots.iter().map(|&slot| self.book.entry_in(slot)));
+            self.judge(lane, sound, &spent.entries)?;
+        }
+        self.apply(lane, id, sound, spent);
+        if let Run::Noting(applied, position) = run {
+            applied.push(&self.header, id, sound.transfer.witnesses);
+            let ids = sound.transfer.body.money_inputs();
+            for (id, entry) in ids.iter().zip(spent.entries.drain(..)) {
+                Debit::note(&mut applied.debits, *position, id, entry);
+            }
+        }
+        Ok(())
     }
 
     /// `spent` has its money inputs.
@@ -200,24 +240,34 @@ impl State {
         Ok(())
     }
 
-    fn apply(&mut self, lane: usize, id: TransferId, sound: &Sound, spent: &[Slot]) {
+    fn apply(&mut self, lane: usize, id: TransferId, sound: &Sound, spent: &Spent) {
         let (body, is_shared) = (&sound.transfer.body, !self.header.is_v1());
         if !body.is_plain() {
             let before = self.accounts.count();
             self.accounts.apply(id, &sound.transfer, self.header.inputs);
             self.records_made[lane] += self.accounts.count() - before;
         }
-        let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
-        let mut inputs = spent.iter();
-        for (id, output) in sound.staying() {
-            // Taking over an input's charge keeps one lane from freeing another's room for nothing.
-            let charge = inputs.next().map_or(added, |&slot| self.book.charge_of(slot));
-            self.book.add(id, output.head_entry(), charge);
-        }
+        self.move_money(lane, sound.staying().map(|(id, it)| (id, it.head_entry())), spent);
         if sound.traits.withdrawals > 0 {
             self.withdraw(is_shared.then_some(lane), body);
         }
-        spent.iter().for_each(|&slot| self.book.spend(slot));
+    }
+
+    #[inline]
+    pub(crate) fn move_money<'a>(
+        &mut self,
+        lane: usize,
+        made: impl Iterator<Item = (&'a EntryId, impl Borrow<HeadEntry>)>,
+        Spent { slots, .. }: &Spent,
+    ) {
+        let added = if self.header.is_v1() { Charge::NONE } else { Charge::to(lane) };
+        let mut inputs = slots.iter();
+        for (id, entry) in made {
+            // Taking over an input's charge keeps one lane from freeing another's room for nothing.
+            let charge = inputs.next().map_or(added, |&slot| self.book.charge_of(slot));
+            self.book.add(id, entry.borrow(), charge);
+        }
+        slots.iter().for_each(|&slot| self.book.spend(slot));
     }
 
     fn withdraw(&mut self, lane: Option<usize>, body: &BodyView) {

@@ -61,7 +61,6 @@ impl State {
         let old = known.at(self.header.edition());
         self.header.end_derived(old, new);
         if old.edition() < new.edition() {
-            self.image.iter().for_each(|image| image.detach());
             self.reseat(old, new);
             self.book.drop_other_owners();
             self.funding.forget_approvals();

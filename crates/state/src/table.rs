@@ -6,23 +6,30 @@
 mod frozen;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
 pub use self::frozen::FrozenTable;
+use crate::in_order::map_all;
 use crate::index::{Index, Unplaced};
 use crate::records::{List, NO_SLOT, Record};
 use crate::shared::Slots;
 
 /// One record in this many has a signpost, from which its list can be walked.
 const SIGNPOST_SPACING: u64 = 256;
+/// An expectation may come from a damaged file.
+const MOST_EXPECTED: u64 = 1 << 26;
+const RUN_SLOTS: u32 = 32_768;
 /// Above every slot. A record that has gone is marked with this and the count of freezes till then.
-const GONE: u32 = 3 << 30;
+pub const GONE: u32 = 3 << 30;
 
 /// Until it first freezes, which slot a record gets depends only on the order of insertions and
 /// removals.
 pub struct Table<T> {
     pub slots: Slots<T>,
     pub index: Index,
+    /// While the index is lent: the slots of the records that have been made since.
+    unindexed: Option<Vec<u32>>,
     /// The last is used first.
     free: Vec<u32>,
     /// Slots that will be free once it thaws.
@@ -36,6 +43,7 @@ pub struct Table<T> {
 }
 
 /// Chosen by the seeded hash, so that nobody can spend just the entries that have one.
+#[inline]
 fn has_signpost(hash: u64) -> bool {
     (hash >> 16).is_multiple_of(SIGNPOST_SPACING)
 }
@@ -55,15 +63,29 @@ pub fn page<C, U>(items: impl Iterator<Item = (C, U)>, limit: usize) -> (Vec<U>,
 
 impl<T: Record> Table<T> {
     /// An empty table, whose sequence numbers go on from `last_sequence`.
-    pub fn after(last_sequence: u64) -> Self {
-        Self::of_slots(Slots::default(), Vec::new(), last_sequence)
+    pub fn after(last_sequence: u64, expected: u64) -> Self {
+        Self::of_slots(
+            Slots::expecting(expected.min(MOST_EXPECTED) as usize),
+            Vec::new(),
+            last_sequence,
+        )
     }
 
     /// Finds nothing until [`Self::build_index`].
     pub fn of_slots(slots: Slots<T>, free: Vec<u32>, last_sequence: u64) -> Self {
         free.iter().for_each(|&slot| slots[slot].link().previous.set(GONE));
         let (index, (held, frozen_through, signposts)) = (Index::default(), <_>::default());
-        Self { slots, index, free, held, frozen_through, mark: GONE, last_sequence, signposts }
+        Self {
+            slots,
+            index,
+            unindexed: None,
+            free,
+            held,
+            frozen_through,
+            mark: GONE,
+            last_sequence,
+            signposts,
+        }
     }
 
     pub fn len(&self) -> u32 {
@@ -74,6 +96,7 @@ impl<T: Record> Table<T> {
         self.last_sequence
     }
 
+    #[inline]
     pub fn find(&self, hash: u64, is_match: impl Fn(&T) -> bool) -> Option<u32> {
         self.index.find(hash, |slot| is_match(&self.slots[slot]))
     }
@@ -84,33 +107,28 @@ impl<T: Record> Table<T> {
     }
 
     /// Adds a record at the end of its parent's list.
+    #[inline]
     pub fn insert(&mut self, list: &List, hash: u64, fill: impl FnOnce(&T)) -> u32 {
         self.last_sequence += 1;
-        let slot = self.append(list, self.last_sequence, fill);
-        self.index.insert(hash, slot);
+        let slot = self.free.pop().unwrap_or_else(|| self.grow(1));
+        fill(self.slots.append(list, slot, self.last_sequence));
+        match &mut self.unindexed {
+            None => self.index.insert(hash, slot),
+            Some(slots) => slots.push(slot),
+        }
         if has_signpost(hash) {
             self.signposts.insert((self.slots[slot].parent(), self.last_sequence), slot);
         }
         slot
     }
 
-    /// The same for a record from an image, which is not found until [`Self::build_index`].
-    pub fn append(&mut self, list: &List, sequence: u64, fill: impl FnOnce(&T)) -> u32 {
-        let slot = self.free.pop().unwrap_or_else(|| self.slots.grow());
-        assert!(slot < GONE, "a table has run out of slots");
-        let (record, last) = (&self.slots[slot], list.last.get());
-        record.link().sequence.set(sequence);
-        // A frozen table must never see the old number without the mark that its record has gone.
-        fence(Ordering::Release);
-        record.link().previous.set(last);
-        record.link().next.set(NO_SLOT);
-        fill(record);
-        self.slots.get(last).map_or(&list.first, |it| &it.link().next).set(slot);
-        list.last.set(slot);
-        list.len.add(1);
-        slot
+    /// Adds so many slots, and returns the first.
+    pub fn grow(&mut self, count: u32) -> u32 {
+        assert!(self.slots.len() + count <= GONE, "a table has run out of slots");
+        self.slots.grow(count)
     }
 
+    #[inline]
     pub fn remove(&mut self, list: &List, hash: u64, slot: u32) {
         let record = &self.slots[slot];
         let link = record.link();
@@ -121,10 +139,26 @@ impl<T: Record> Table<T> {
         list.len.set(list.len.get() - 1);
         link.previous.set(self.mark);
         if sequence <= self.frozen_through { &mut self.held } else { &mut self.free }.push(slot);
-        self.index.remove(hash, slot);
+        if self.unindexed.is_none() {
+            self.index.remove(hash, slot);
+        }
         if has_signpost(hash) {
             self.signposts.remove(&(record.parent(), sequence));
         }
+    }
+
+    /// It finds nothing meanwhile. The borrower must make each change to the index.
+    pub fn lend_index(&mut self) -> Index {
+        self.unindexed = Some(Vec::new());
+        std::mem::take(&mut self.index)
+    }
+
+    pub fn take_index_back(&mut self, index: Index) {
+        (self.index, self.unindexed) = (index, None);
+    }
+
+    pub fn unindexed(&self) -> &[u32] {
+        self.unindexed.as_deref().unwrap_or_default()
     }
 
     /// The slots that the next records would get if none were freed, as is likely while it is frozen.
@@ -167,25 +201,66 @@ impl<T: Record> Table<T> {
 
     /// The records with their slots, in the order of those.
     pub fn all(&self) -> impl Iterator<Item = (u32, &T)> {
-        let all = (0..self.slots.len()).map(|slot| (slot, &self.slots[slot]));
+        self.among(0..self.slots.len())
+    }
+
+    pub fn among(&self, slots: Range<u32>) -> impl Iterator<Item = (u32, &T)> {
+        let all = slots.map(|slot| (slot, &self.slots[slot]));
         all.filter(|(_, it)| !(GONE..NO_SLOT).contains(&it.link().previous.get()))
     }
 
-    /// Takes each record's hash and slot.
-    pub fn build_index(&mut self, keys: Keys) {
-        let signpost = |slot| {
-            let record: &T = &self.slots[slot];
-            ((record.parent(), record.link().sequence.get()), slot)
+    /// All its slots, in runs that are each worth another thread's while.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u32>> + use<T> {
+        let len = self.slots.len();
+        (0..len).step_by(RUN_SLOTS as usize).map(move |start| start..len.min(start + RUN_SLOTS))
+    }
+
+    /// Takes the keys of all its records.
+    pub fn build_index(&mut self, threads: usize, keys: Vec<Keys>) {
+        self.signposts = keys.iter().flat_map(|it| &it.signposts).copied().collect();
+        self.index = Index::of(threads, &Vec::from_iter(keys.into_iter().map(|it| it.unplaced)));
+    }
+
+    pub fn index_by(&mut self, threads: usize, hash: impl Fn(&T) -> u64 + Sync) {
+        let keys_of = |run: Range<u32>| {
+            let mut keys = Keys::expecting(run.len());
+            self.among(run).for_each(|(slot, record)| keys.push(hash(record), slot, record));
+            keys
         };
-        self.signposts = keys.signposts.into_iter().map(signpost).collect();
-        self.index = keys.unplaced.into();
+        self.build_index(threads, map_all(threads, self.runs(), keys_of));
+    }
+}
+
+impl<T: Record> Slots<T> {
+    /// Puts an unused slot at the end of a list. The caller must fill the record.
+    #[inline]
+    pub fn append(&self, list: &List, slot: u32, sequence: u64) -> &T {
+        let (record, last) = (&self[slot], list.last.get());
+        record.link().sequence.set(sequence);
+        // A frozen table must never see the old number without the mark that its record has gone.
+        fence(Ordering::Release);
+        record.link().previous.set(last);
+        record.link().next.set(NO_SLOT);
+        self.get(last).map_or(&list.first, |it| &it.link().next).set(slot);
+        list.last.set(slot);
+        list.len.add(1);
+        record
+    }
+
+    /// Puts all the records of `more` at the end of a list.
+    pub fn join(&self, list: &List, more: &List) {
+        let Some(first) = self.get(more.first.get()) else { return };
+        first.link().previous.set(list.last.get());
+        self.get(list.last.get()).map_or(&list.first, |it| &it.link().next).set(more.first.get());
+        list.last.set(more.last.get());
+        list.len.add(more.len.get());
     }
 }
 
 /// What an index is built from, noted while each record is at hand.
 pub struct Keys {
     unplaced: Unplaced,
-    signposts: Vec<u32>,
+    signposts: Vec<((u32, u64), u32)>,
 }
 
 impl Keys {
@@ -193,16 +268,11 @@ impl Keys {
         Self { unplaced: Unplaced::expecting(count), signposts: Vec::new() }
     }
 
-    pub fn push(&mut self, hash: u64, slot: u32) {
+    #[inline]
+    pub fn push(&mut self, hash: u64, slot: u32, record: &impl Record) {
         self.unplaced.push(hash, slot);
         if has_signpost(hash) {
-            self.signposts.push(slot);
+            self.signposts.push(((record.parent(), record.link().sequence.get()), slot));
         }
-    }
-
-    pub fn of<T: Record>(table: &Table<T>, hash: impl Fn(&T) -> u64) -> Self {
-        let mut keys = Self::expecting(table.len() as usize);
-        table.all().for_each(|(slot, record)| keys.push(hash(record), slot));
-        keys
     }
 }

@@ -38,9 +38,6 @@ impl State {
                 place.inspect(|&place| self.records_made[place] = made);
             }
             self.withdrawal_lanes.reseat(&places);
-            if self.book.is_changed_by(old, new) {
-                self.image.iter().for_each(|image| image.detach());
-            }
             self.book.reseat(self.header.number, old, new);
         }
     }

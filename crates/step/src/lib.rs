@@ -8,6 +8,7 @@ mod message;
 mod ports;
 mod seat;
 
+mod headway;
 mod pacing;
 mod votes;
 

@@ -10,15 +10,20 @@
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
+use crate::headway::Delay;
+
 /// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
 /// longer. It is one step, not a slope, because members must find the same tick on their own.
 const DISTANT_ROUND_TRIP_US: u64 = 15_000;
 const DISTANT_TICK_US: u64 = 5_000;
 /// A peer cannot slow the tick without limit by answering pings late.
 const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
-/// Rounds that may be unsigned on a fast network while members have whole parcels waiting. Fewer
+/// Rounds that may be unsigned on a fast network while members have a round's worth waiting. Fewer
 /// would leave the workers, the member's thread and the disk idle in turn.
 const BACKLOG_WINDOW_ROUNDS: u64 = 6;
+/// A heavy round takes longer than this to check, run and log. If the next waited for it, those would
+/// take turns, and in an overload one round would gather most of the queue.
+const BACKLOG_AGE_US: u64 = 12_000;
 /// Traffic counts as steady while one in this many rounds has transfers, and those rounds overlap.
 /// A member then seals without work of its own, as waiting for a peer's seal would take another beat.
 const STEADY_ROUNDS: u64 = 2;
@@ -35,7 +40,7 @@ pub enum Demand {
     News,
     /// A peer has sealed the round.
     Begun,
-    /// This member, or the peer that began the round, has a whole parcel for it.
+    /// This member, or the peer that began the round, has a round's worth for it.
     Backlog,
 }
 
@@ -92,6 +97,11 @@ impl Pacer {
         self.sealed_us = Some(now_us);
     }
 
+    /// From then on, a lane with much less than a parcel unsealed is a backlog too.
+    pub fn backlog_at_us(&self) -> u64 {
+        self.sealed_us.map_or(0, |sealed_us| sealed_us + BACKLOG_AGE_US)
+    }
+
     /// Some member has put transfers in `round`.
     pub fn on_traffic(&mut self, round: u64, saved: u64, sealed: u64) {
         let before = self.newest_traffic;
@@ -137,6 +147,12 @@ impl Pacer {
     /// Seals, signatures and holds each cross the slowest link once.
     pub fn save_delay_us(&self) -> u64 {
         self.longest_round_trip_us() * 3 / 2
+    }
+
+    pub(crate) fn delay(&self) -> Delay {
+        let tick_us = self.tick_us();
+        // A seal and a signature cross the slowest link, which may be one between two peers.
+        Delay { network_us: self.save_delay_us(), step_us: STEP_TICKS * tick_us, tick_us }
     }
 
     fn round_trip_us(&self, peer: &PeerPace) -> Option<u64> {

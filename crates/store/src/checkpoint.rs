@@ -1,6 +1,8 @@
-//! Checkpoint files: pieces, each after its length, and then a list of their hashes.
+//! Checkpoint files: pieces, each after its length and perhaps packed, and then a list of their hashes.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
@@ -8,12 +10,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{CheckpointRef, Hash, decode, encode, hash_of};
 use parking_lot::Mutex;
 
+use crate::bulk::Window;
 use crate::files::{self, SteppedFile};
 use crate::frame::checksum;
 use crate::index::LENGTH_BYTES;
+use crate::packing::{Packed, WORTH_PACKING, pack};
 use crate::{Database, Disk, DiskFile, damaged, is_damage, misuse};
 
 pub const MAX_PIECE_BYTES: usize = 16 << 20;
+/// In a piece's length. A checksum of the packed bytes then comes before them.
+const IS_PACKED: u32 = 1 << 31;
+/// A piece stays as it is unless packing saves one part in so many. Only repeated keys make it worth a
+/// load's time, as a wallet's sub-accounts have.
+const LEAST_SAVED_SHARE: usize = 8;
 /// The list's offset and checksum, which end a complete file.
 const FOOTER_BYTES: u64 = 16;
 /// A power cut costs a download no more than this.
@@ -80,19 +89,14 @@ struct Partial {
 }
 
 impl Partial {
-    fn note(&mut self, hash: Hash, piece_bytes: usize) {
+    fn put(&mut self, hash: Hash, stored: &Stored) -> io::Result<()> {
+        let flag = if stored.is_packed { IS_PACKED } else { 0 };
+        self.file.append(&(stored.bytes.len() as u32 | flag).to_le_bytes())?;
+        self.file.append(&stored.bytes)?;
         self.pieces.hashes.push(hash);
         self.pieces.offsets.push(self.end);
-        self.end += (LENGTH_BYTES + piece_bytes) as u64;
-    }
-
-    fn put(&mut self, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
-        for piece in pieces.iter().map(AsRef::as_ref) {
-            self.file.append(&(piece.len() as u32).to_le_bytes())?;
-            self.file.append(piece)?;
-            self.note(piece_hash(piece), piece.len());
-            self.unsynced_bytes += piece.len();
-        }
+        self.end += (LENGTH_BYTES + stored.bytes.len()) as u64;
+        self.unsynced_bytes += stored.bytes.len();
         if self.unsynced_bytes >= SYNCED_BYTES {
             self.unsynced_bytes = 0;
             self.file.file.sync()?;
@@ -102,12 +106,48 @@ impl Partial {
     }
 }
 
+/// A piece as the file has it.
+#[derive(Clone)]
+struct Stored<'a> {
+    is_packed: bool,
+    bytes: Cow<'a, [u8]>,
+}
+
+impl<'a> Stored<'a> {
+    fn of(piece: &'a [u8], may_pack: bool) -> Self {
+        let packed = (may_pack && WORTH_PACKING.contains(&piece.len())).then(|| pack(piece, None));
+        match packed.filter(|it| it.len() < piece.len() - piece.len() / LEAST_SAVED_SHARE) {
+            Some(packed) => {
+                let bytes = [&checksum(0, 0, &packed).to_le_bytes(), &packed[..]].concat();
+                Self { is_packed: true, bytes: bytes.into() }
+            }
+            None => Self { is_packed: false, bytes: piece.into() },
+        }
+    }
+
+    fn read(file: &dyn DiskFile, offset: u64) -> io::Result<Self> {
+        let mut prefix = [0; LENGTH_BYTES];
+        file.read_at(offset, &mut prefix)?;
+        let prefix = u32::from_le_bytes(prefix);
+        let length = ((prefix & !IS_PACKED) as usize).min(MAX_PIECE_BYTES);
+        let bytes = file.read_vec(offset + LENGTH_BYTES as u64, length)?.into();
+        Ok(Self { is_packed: prefix & IS_PACKED != 0, bytes })
+    }
+
+    fn into_piece(self, hash: &Hash) -> io::Result<Vec<u8>> {
+        let piece = if self.is_packed { self.unpack() } else { Some(self.bytes.into_owned()) };
+        piece.filter(|it| piece_hash(it) == *hash).ok_or_else(|| damaged("it fails its checksum"))
+    }
+
+    fn unpack(&self) -> Option<Vec<u8>> {
+        let (check, bytes) = self.bytes.split_first_chunk()?;
+        let is_sound = u64::from_le_bytes(*check) == checksum(0, 0, bytes);
+        Packed::of(bytes).filter(|_| is_sound).map(|(packed, rest)| packed.unpack(rest, &[]))
+    }
+}
+
 fn read_piece(file: &dyn DiskFile, offset: u64, hash: &Hash) -> io::Result<Vec<u8>> {
-    let mut prefix = [0; LENGTH_BYTES];
-    file.read_at(offset, &mut prefix)?;
-    let length = (u32::from_le_bytes(prefix) as usize).min(MAX_PIECE_BYTES);
-    let piece = file.read_vec(offset + LENGTH_BYTES as u64, length)?;
-    if piece_hash(&piece) == *hash { Ok(piece) } else { Err(damaged("it fails its checksum")) }
+    Stored::read(file, offset)?.into_piece(hash)
 }
 
 #[derive(Default)]
@@ -120,6 +160,8 @@ pub(crate) struct Checkpoints {
     returns: AtomicU64,
     /// Held by whoever changes a checkpoint file.
     partial: Mutex<BTreeMap<u64, Partial>>,
+    /// False in a folder that release 0.9.0 must still be able to read.
+    pub may_pack: bool,
 }
 
 impl Checkpoints {
@@ -222,10 +264,13 @@ impl Database {
         let file = SteppedFile::new(file, self.step_bytes()).direct();
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
         for hash in keep {
-            match read_piece(&*partial.file.file, partial.end, hash) {
-                // A sync of it may have failed, and no later one would write it.
-                Ok(piece) => partial.put(&[piece])?,
-                Err(_) => break,
+            match Stored::read(&*partial.file.file, partial.end) {
+                // A sync of it may have failed, and no later one would write it. Packed anew, it might
+                // grow over the next.
+                Ok(stored) if stored.clone().into_piece(hash).is_ok() => {
+                    partial.put(*hash, &stored)?
+                }
+                _ => break,
             }
         }
         let kept = partial.pieces.hashes.len();
@@ -240,7 +285,13 @@ impl Database {
         }
         let mut partials = self.shared.checkpoints.partial.lock();
         let partial = partials.get_mut(&number).ok_or_else(|| not_begun(number))?;
-        partial.put(pieces).inspect_err(|_| _ = partials.remove(&number))
+        let may_pack = self.shared.checkpoints.may_pack;
+        let put = |piece| partial.put(piece_hash(piece), &Stored::of(piece, may_pack));
+        pieces
+            .iter()
+            .map(AsRef::as_ref)
+            .try_for_each(put)
+            .inspect_err(|_| _ = partials.remove(&number))
     }
 
     /// Durable on return.
@@ -268,10 +319,11 @@ impl Database {
         let complete = |number| {
             let file = self.shared.disk.open(&file_name(PARTIAL, number))?;
             let Pieces { hashes, offsets } = Complete::read(&*file, number)?.pieces.clone();
-            let pieces = || hashes.iter().zip(&offsets).map(|(it, at)| read_piece(&*file, *at, it));
-            pieces().try_for_each(|piece| piece.map(drop))?;
-            self.begin_checkpoint(number, &[])?;
-            pieces().try_for_each(|piece| self.put_pieces(number, &[piece?]))?;
+            let mut pieces = hashes.iter().zip(&offsets);
+            pieces.try_for_each(|(hash, offset)| read_piece(&*file, *offset, hash).map(drop))?;
+            if self.begin_checkpoint(number, &hashes)? < hashes.len() {
+                return Err(io::Error::other("it cannot be read a second time"));
+            }
             self.finish_checkpoint(number)
         };
         for number in numbers(PARTIAL, names) {
@@ -284,6 +336,21 @@ impl Database {
     /// The hashes of a complete checkpoint's pieces.
     pub fn checkpoint_index(&self, number: u64) -> io::Result<Option<Vec<Hash>>> {
         Ok(self.shared.checkpoints.get(number).map(|complete| complete.pieces.hashes.clone()))
+    }
+
+    /// One read for all these pieces. Ask [`Self::piece`] for any that it leaves out.
+    pub fn sound_pieces(&self, number: u64, indexes: Range<usize>) -> Vec<Option<Vec<u8>>> {
+        let complete = self.shared.checkpoints.get(number);
+        let window = complete.as_ref().and_then(|complete| {
+            let file = self.shared.disk.open(&file_name(COMPLETE, number)).ok()?;
+            let offset = |index| complete.pieces.offsets.get(index).copied();
+            Window::on(file, offset(indexes.start)?..offset(indexes.end).unwrap_or(u64::MAX)).ok()
+        });
+        let read = |index| {
+            let Pieces { hashes, offsets } = &complete.as_ref()?.pieces;
+            read_piece(window.as_ref()?, *offsets.get(index)?, hashes.get(index)?).ok()
+        };
+        indexes.map(read).collect()
     }
 
     /// After any error the checkpoint is no longer listed, and after damage it is partial.

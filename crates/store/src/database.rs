@@ -13,13 +13,15 @@ use crate::Caller;
 use crate::cache::{Recent, count_old_read};
 use crate::checkpoint::Checkpoints;
 use crate::files::SegmentId;
-use crate::frame::{Frame, Kind};
+use crate::frame::Kind;
+use crate::held_rounds::HoldSets;
 use crate::history::History;
 use crate::segment::{OpenFiles, Reader, Segment};
 use crate::skipped::Filed;
 use crate::spans::{Span, Spans};
 use crate::stand_ins::StandIns;
 use crate::upkeep::Stock;
+use crate::writer::Staged;
 use crate::{Disk, Record, StoreConfig, is_damage};
 
 const CACHED_ROUND_BYTES: u64 = 16 << 20;
@@ -69,6 +71,7 @@ pub(crate) struct Catalog {
     appended_bytes: u64,
     rounds: Recent<Round>,
     certificates: Recent<Certificate>,
+    pub hold_sets: HoldSets,
 }
 
 impl Catalog {
@@ -76,10 +79,14 @@ impl Catalog {
         if kind != Kind::Round {
             return self.certificates.get(number).map(Record::Certified);
         }
+        self.cached_round(id, number).map(Record::Round)
+    }
+
+    fn cached_round(&self, id: SegmentId, number: u64) -> Option<Arc<Round>> {
         let last_read = self.last_read.clone();
         let last_read =
             last_read.filter(|(from, round)| (*from, round.header.number) == (id, number));
-        self.rounds.get(number).or(last_read.map(|(_, round)| round)).map(Record::Round)
+        self.rounds.get(number).or(last_read.map(|(_, round)| round))
     }
 }
 
@@ -118,6 +125,7 @@ impl Database {
             appended_bytes,
             rounds,
             certificates,
+            hold_sets: HoldSets::default(),
         };
         let shared = Shared {
             disk,
@@ -141,12 +149,17 @@ impl Database {
         self.catalog().logged.rounds.clone()
     }
 
-    /// Since the store was opened.
+    /// Since the store was opened, and before packing.
     pub fn appended_bytes(&self) -> u64 {
         self.catalog().appended_bytes
     }
 
     /// Only if it is in memory.
+    pub(crate) fn recent_round(&self, number: u64) -> Option<Arc<Round>> {
+        self.catalog().rounds.get(number)
+    }
+
+    /// The same, if it is certified.
     pub(crate) fn recent_certified_round(&self, number: u64) -> Option<Arc<Round>> {
         let Catalog { logged, rounds, .. } = &*self.catalog();
         rounds.get(number).filter(|_| logged.certified_rounds().contains(&number))
@@ -217,13 +230,16 @@ impl Database {
                             || (start + 1..=number).contains(&self.rounds().start)) => {}
                 Ok(Some(Record::Round(round))) => {
                     count_old_read();
-                    let _freed_after_unlocking =
-                        self.catalog().last_read.replace((id, round.clone()));
+                    self.keep_last_read(id, &round);
                     return Ok(Some(Record::Round(round)));
                 }
                 other => return other,
             }
         }
+    }
+
+    pub(crate) fn keep_last_read(&self, id: SegmentId, round: &Arc<Round>) {
+        let _freed_after_unlocking = self.catalog().last_read.replace((id, round.clone()));
     }
 
     pub(crate) fn catalog(&self) -> MutexGuard<'_, Catalog> {
@@ -242,9 +258,8 @@ impl Database {
     /// Only if the cached round is the one in that segment, and not one that replaced it.
     pub(crate) fn cached_round(&self, id: SegmentId, number: u64) -> Option<Arc<Round>> {
         let catalog = self.catalog();
-        catalog.rounds.get(number).filter(|_| {
-            catalog.logged.span_of(Kind::Round, number).is_some_and(|span| span.id == id)
-        })
+        catalog.logged.span_of(Kind::Round, number).filter(|span| span.id == id)?;
+        catalog.cached_round(id, number)
     }
 
     /// Segment `id` has lost round `number`, or its certificate.
@@ -262,16 +277,16 @@ impl Database {
     pub(crate) fn publish(
         &self,
         id: SegmentId,
-        frames: impl Iterator<Item = (Frame, Option<Record>)>,
+        frames: impl Iterator<Item = Staged>,
         first: &Option<Arc<Certificate>>,
     ) {
         let catalog = &mut *self.catalog();
         catalog.first.clone_from(first);
         let segment = catalog.segments.entry(id).or_default().clone();
-        for (frame, record) in frames {
+        for Staged { frame, plain_bytes: bytes, record } in frames {
             segment.note(frame);
             catalog.logged.apply(id, &frame);
-            let (bytes, uncopied) = ((frame.end - frame.offset) as usize, catalog.uncopied);
+            let uncopied = catalog.uncopied;
             catalog.appended_bytes += bytes as u64;
             match (frame.kind, record) {
                 (_, Some(Record::Round(round))) => {
@@ -280,6 +295,7 @@ impl Database {
                 (Kind::Certified, Some(Record::Certified(certificate))) => {
                     catalog.certificates.push(frame.number, bytes, certificate, uncopied);
                 }
+                (_, Some(Record::Holds(holds))) => catalog.hold_sets.push(holds),
                 (Kind::Rebase, _) => {
                     catalog.rounds.clear();
                     catalog.certificates.clear();

@@ -12,7 +12,9 @@ use headwater_format::HeadId;
 use crate::{Aligned, Disk, DiskFile, frame::checksum};
 
 /// Goes up in each release that adds a kind of record or frame, so that older ones refuse the folder.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
+/// That of release 0.9.0. It has no packed frames or pieces, and no fillers.
+pub const PLAIN_VERSION: u32 = 4;
 /// Later formats have only added to it.
 const OLDEST_VERSION: u32 = 1;
 pub const IDENTITY: &str = "identity";
@@ -96,8 +98,8 @@ pub fn check_identity(disk: &dyn Disk, head: HeadId) -> io::Result<Option<u32>> 
     check_owner(version, owner.unwrap_or_default(), head).map(|()| Some(version))
 }
 
-pub fn write_identity(disk: &dyn Disk, head: HeadId) -> io::Result<()> {
-    let text = with_checksum(&format!("headwater storage format {FORMAT_VERSION}\nhead {head}\n"));
+pub fn write_identity(disk: &dyn Disk, head: HeadId, version: u32) -> io::Result<()> {
+    let text = with_checksum(&format!("headwater storage format {version}\nhead {head}\n"));
     write_in_steps(&*create_keeping_old(disk, IDENTITY)?, 0, text.as_bytes())
 }
 

@@ -4,7 +4,8 @@
 //! from the file's earlier use, and bytes that a client chose, never pass for a frame.
 //!
 //! A round that follows its `Chosen` record in one segment *borrows* the parcels from there, so that they
-//! are written once. Readers get the whole payload, and damage to the lender is damage to the round.
+//! are written once. A payload may also be [packed](crate::packing) against an earlier one. Either way
+//! readers get the whole payload, and damage to the earlier frame, its *base*, is damage to this one.
 
 use std::borrow::Cow;
 use std::io;
@@ -12,9 +13,11 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::decode;
+use headwater_mutants::mutant;
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::packing::Packed;
 use crate::{Chosen, DiskFile, damaged};
 
 pub const HEADER_BYTES: usize = 41;
@@ -37,6 +40,8 @@ pub enum Kind {
     Rewind,
     /// Holds no record. It shows that all before it was synced, until the next frame takes its place.
     Synced,
+    /// Holds no record. It fills an append's last block, so that the next need not write that again.
+    Filler,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -57,8 +62,10 @@ pub struct Frame {
     pub end: u32,
     /// How much of the segment was durable when this was written. Tells damage from a torn tail.
     pub synced: u32,
-    /// The offset of the frame that has its round's parcels.
-    pub lender: Option<u32>,
+    /// The offset of the frame that it borrows from, or is packed against.
+    pub base: Option<u32>,
+    /// A round that borrows is packed if its base is.
+    pub is_packed: bool,
 }
 
 /// The start of a payload that lacks `bytes` bytes at `at`.
@@ -76,7 +83,7 @@ impl Loan {
         Some((Self::deserialize(&mut rest).ok()?, rest))
     }
 
-    /// `lent` starts with the lender's payload. If they do not fit, the result decodes as nothing.
+    /// `lent` is the lender's payload. If they do not fit, the result decodes as nothing.
     fn restore(&self, rest: &[u8], lent: &[u8]) -> Vec<u8> {
         let parcels = lent.get(Chosen::PARCELS_AT..Chosen::PARCELS_AT + self.bytes as usize);
         let pieces = rest.split_at_checked(self.at as usize).zip(parcels);
@@ -105,10 +112,31 @@ impl BorshSerialize for Borrowing {
 
 impl Frame {
     pub fn payload<'a>(&self, segment: &'a [u8]) -> Cow<'a, [u8]> {
-        let stored = self.stored(segment);
-        Loan::of(self.kind, stored).map_or(stored.into(), |(loan, rest)| {
-            loan.restore(rest, &segment[loan.lender as usize + HEADER_BYTES..]).into()
-        })
+        let base = self.base.and_then(|offset| {
+            let header = segment.get(offset as usize..)?;
+            Some(frame_of(offset, header)?.0.described_by_segment(segment).payload(segment))
+        });
+        self.restore(self.stored(segment).into(), &base.unwrap_or_default())
+    }
+
+    /// Fills in what only its `stored` payload says.
+    pub fn described_by(self, stored: &[u8]) -> Self {
+        let packed = Packed::of(stored).map(|(packed, _)| packed.base);
+        let lender = || Loan::of(self.kind, stored).map(|(loan, _)| loan.lender);
+        let base = packed.unwrap_or_else(lender).filter(|base| *base < self.offset);
+        Self { base, is_packed: packed.is_some(), ..self }
+    }
+
+    fn described_by_segment(self, segment: &[u8]) -> Self {
+        self.described_by(self.stored(segment))
+    }
+
+    /// The whole payload, given that of its base.
+    fn restore<'a>(&self, stored: Cow<'a, [u8]>, base: &[u8]) -> Cow<'a, [u8]> {
+        let unpacked = Packed::of(&stored).map(|(packed, rest)| packed.unpack(rest, base));
+        let plain = unpacked.map_or(stored, Cow::Owned);
+        let whole = Loan::of(self.kind, &plain).map(|(loan, rest)| loan.restore(rest, base));
+        whole.map_or(plain, Cow::Owned)
     }
 
     pub fn stored<'a>(&self, segment: &'a [u8]) -> &'a [u8] {
@@ -142,12 +170,31 @@ pub fn checksum(tag: u64, place: u64, bytes: &[u8]) -> u64 {
 /// The frame whose header starts `bytes`, and the checksum that its payload must have.
 fn parse_header(tag: u64, offset: u32, bytes: &[u8]) -> Option<(Frame, u64)> {
     let (fields, check) = bytes.get(..HEADER_BYTES)?.split_at(CHECKED_BYTES);
-    if check != checksum(tag, offset.into(), fields).to_le_bytes() {
-        return None;
-    }
-    let Header { kind, number, payload_bytes, synced, payload_check, .. } = decode(fields).ok()?;
+    let is_sound = check == checksum(tag, offset.into(), fields).to_le_bytes();
+    frame_of(offset, bytes).filter(|_| is_sound)
+}
+
+/// The same, of a header that has been checked.
+fn frame_of(offset: u32, bytes: &[u8]) -> Option<(Frame, u64)> {
+    let Header { kind, number, payload_bytes, synced, payload_check, .. } =
+        decode(bytes.get(..CHECKED_BYTES)?).ok()?;
     let end = offset.checked_add(HEADER_BYTES as u32)?.checked_add(payload_bytes)?;
-    Some((Frame { kind, number, offset, end, synced, lender: None }, payload_check))
+    Some((Frame { kind, number, offset, end, synced, base: None, is_packed: false }, payload_check))
+}
+
+/// The frames that have a whole header among the `bytes` of a segment from `start` on.
+pub fn headers_in(bytes: &[u8], tag: u64, start: u32) -> impl Iterator<Item = Frame> {
+    let (finder, mut from) = (memchr::memmem::Finder::new(&tag.to_le_bytes()).into_owned(), 0);
+    std::iter::from_fn(move || {
+        loop {
+            let at = from + finder.find(bytes.get(from..)?)?;
+            from = at + 1;
+            if let Some((frame, _)) = parse_header(tag, start + at as u32, &bytes[at..]) {
+                from = (frame.end - start) as usize;
+                return Some(frame);
+            }
+        }
+    })
 }
 
 /// The frame at `offset`, and its payload.
@@ -160,12 +207,9 @@ pub fn read(file: &dyn DiskFile, tag: u64, offset: u32) -> io::Result<(Frame, Ve
     if checksum(tag, 0, &payload) != check {
         return Err(bad());
     }
-    let Some((loan, rest)) = Loan::of(frame.kind, &payload).filter(|it| it.0.lender < offset)
-    else {
-        return Ok((frame, payload));
-    };
-    let whole = loan.restore(rest, &read(file, tag, loan.lender)?.1);
-    Ok((Frame { lender: Some(loan.lender), ..frame }, whole))
+    let frame = frame.described_by(&payload);
+    let base = frame.base.map(|base| read(file, tag, base)).transpose()?;
+    Ok((frame, frame.restore(payload.into(), base.as_ref().map_or(&[], |it| &it.1)).into_owned()))
 }
 
 /// A segment's bytes, and every whole frame in them, also those past damage.
@@ -180,7 +224,12 @@ pub struct Scan {
 
 impl Scan {
     pub fn of(file: &dyn DiskFile, tag: u64) -> io::Result<Self> {
-        let (bytes, unreadable) = read_all(file)?;
+        Self::of_start(file, tag, u32::MAX)
+    }
+
+    /// As if the file had at most so many bytes.
+    pub fn of_start(file: &dyn DiskFile, tag: u64, most_bytes: u32) -> io::Result<Self> {
+        let (bytes, unreadable) = read_start(file, most_bytes)?;
         let tag_bytes = tag.to_le_bytes();
         let finder = memchr::memmem::Finder::new(&tag_bytes);
         let (mut frames, mut from, mut has_broken_tail) = (Vec::new(), 0, false);
@@ -192,23 +241,23 @@ impl Scan {
                 });
             has_broken_tail = whole.is_none();
             from = whole.map_or(offset + 1, |(frame, _)| frame.end as usize);
-            frames.extend(whole.and_then(|(frame, _)| with_lender(frame, &frames, &bytes)));
+            let frame = whole.map(|(frame, _)| frame.described_by_segment(&bytes));
+            frames.extend(frame.filter(|frame| has_its_base(frame, &frames)));
         }
         Ok(Self { bytes, frames, has_broken_tail, unreadable })
     }
 }
 
-/// None if the frame borrows from one that is not among the `earlier` whole ones.
-fn with_lender(frame: Frame, earlier: &[Frame], segment: &[u8]) -> Option<Frame> {
-    let lender = Loan::of(frame.kind, frame.stored(segment)).map(|(loan, _)| loan.lender);
-    let is_whole = |lender| earlier.binary_search_by_key(&lender, |it| it.offset).is_ok();
-    lender.is_none_or(is_whole).then_some(Frame { lender, ..frame })
+/// Whether that is among the `earlier` whole frames.
+fn has_its_base(frame: &Frame, earlier: &[Frame]) -> bool {
+    let is_whole = |base| earlier.binary_search_by_key(&base, |it| it.offset).is_ok();
+    frame.base.is_none_or(is_whole) || mutant("keep-a-frame-without-its-base")
 }
 
 /// A block that cannot be read comes back as zeros, so that the rest can still be used.
-fn read_all(file: &dyn DiskFile) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+fn read_start(file: &dyn DiskFile, most_bytes: u32) -> io::Result<(Vec<u8>, Option<io::Error>)> {
     let mut unreadable = None;
-    let mut bytes = vec![0; file.size()?.min(u32::MAX.into()) as usize];
+    let mut bytes = vec![0; file.size()?.min(most_bytes.into()) as usize];
     if file.read_at(0, &mut bytes).is_err() {
         for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
             if let Err(error) = file.read_at(offset, block) {

@@ -64,6 +64,22 @@ impl Key {
             Self::Spent(_) => slot.outcome[0] == Slot::APPLIED,
         }
     }
+
+    /// The bytes of the round's first transfer that has this key, and was `skipped` so.
+    pub fn find_in<'a>(&self, round: &'a Round, skipped: Option<Invalid>) -> Option<&'a [u8]> {
+        let has_key = |bytes: &[u8], id: &TransferId| match self {
+            Self::Frame(..) => false,
+            Self::Transfer(wanted) => id == wanted,
+            Self::Spent(entry) => {
+                Outline::of(bytes).is_some_and(|it| it.inputs(bytes).contains(entry))
+            }
+        };
+        let mut transfers = round.inputs.transfers().zip(&round.results.ids).zip(0..);
+        let found = transfers.find(|((bytes, id), position)| {
+            has_key(bytes, id) && round.results.skip_reason(*position) == skipped
+        });
+        found.map(|((bytes, _), _)| bytes)
+    }
 }
 
 /// A key's hash, and which of the slots it leads to.
@@ -73,10 +89,10 @@ struct Cell {
     slot: u32,
 }
 
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Slot {
     pub number: u64,
-    /// Of a frame, or of a transfer's length prefix.
+    /// Of a frame, or of a transfer's length prefix. See also [`Self::is_in_packed_round`].
     pub offset: u32,
     /// Of a transfer's bytes, so that they can be read without the rest of their round.
     pub check: u32,
@@ -87,6 +103,11 @@ pub struct Slot {
 impl Slot {
     const FRAME: u8 = 0xff;
     const APPLIED: u8 = 0xfe;
+
+    /// Its transfer has no place of its own then, and the round's applied ones share one slot.
+    pub fn is_in_packed_round(&self) -> bool {
+        self.offset == 0
+    }
 
     pub fn skip_reason(&self) -> io::Result<Option<Invalid>> {
         let skipped = self.outcome[0] != Self::APPLIED;
@@ -113,9 +134,11 @@ pub struct Slots {
 
 impl Slots {
     fn add(&mut self, tag: u64, slot: Slot, keys: impl IntoIterator<Item = Key>) {
-        let cell = |key: Key| Cell { hash: key.hash(tag), slot: self.slots.len() as u32 };
+        if self.slots.last() != Some(&slot) {
+            self.slots.push(slot);
+        }
+        let cell = |key: Key| Cell { hash: key.hash(tag), slot: self.slots.len() as u32 - 1 };
         self.cells.extend(keys.into_iter().map(cell));
-        self.slots.push(slot);
     }
 
     pub fn add_frame(&mut self, tag: u64, &Frame { kind, number, offset, .. }: &Frame) {
@@ -126,8 +149,10 @@ impl Slots {
     pub fn add_transfers(&mut self, tag: u64, frame: &Frame, round: &Round) {
         let transfers = transfer_offsets(frame, round).zip(&round.results.ids);
         for (((offset, bytes), &id), position) in transfers.zip(0..) {
-            let (number, check) = (frame.number, transfer_check(tag, bytes));
-            let mut slot = Slot { number, offset, check, outcome: [Slot::APPLIED, 0] };
+            let (offset, check) =
+                if frame.is_packed { (0, 0) } else { (offset, transfer_check(tag, bytes)) };
+            let mut slot =
+                Slot { number: frame.number, offset, check, outcome: [Slot::APPLIED, 0] };
             if let Some(reason) = round.results.skip_reason(position) {
                 slot.outcome.iter_mut().zip(encode(&reason)).for_each(|(to, byte)| *to = byte);
                 if id != TransferId::default() && self.skipped.insert((id, slot.outcome)) {
@@ -211,7 +236,7 @@ fn widen(hash: u32) -> u64 {
 fn transfer_offsets<'a>(frame: &Frame, round: &'a Round) -> impl Iterator<Item = (u32, &'a [u8])> {
     let (number, parts) = (round.inputs.number, &round.inputs.parcels);
     let in_own = || frame.offset as usize + Chosen::parcels_in(round).start;
-    let list = frame.lender.map_or_else(in_own, |lender| lender as usize + Chosen::PARCELS_AT);
+    let list = frame.base.map_or_else(in_own, |lender| lender as usize + Chosen::PARCELS_AT);
     let mut next = list + HEADER_BYTES + LENGTH_BYTES;
     let mut lanes = Vec::new();
     for part in parts {

@@ -114,6 +114,12 @@ pub fn read(reader: &mut impl Read) -> io::Result<Arc<Round>> {
     Ok(Arc::new(Round { header, inputs, results }))
 }
 
+/// The start of the results alone. None for a whole round.
+pub fn read_skipped(reader: &mut impl Read) -> Option<Vec<(u32, Invalid)>> {
+    u32::deserialize_reader(reader).ok().filter(|count| *count == LEAN)?;
+    Vec::deserialize_reader(reader).ok()
+}
+
 pub fn read_results(inputs: &RoundInputs, reader: &mut impl Read) -> io::Result<RoundResults> {
     let count = u32::deserialize_reader(reader)?;
     if count != LEAN {

@@ -1,9 +1,10 @@
 //! What a member keeps on disk: its log, checkpoints, and history.
 //!
 //! The store has no threads, clocks or randomness of its own. All that comes through [`Disk`], so
-//! the simulator runs this very code. `docs/storage.md` describes the files.
+//! the simulator runs this very code. `docs/internals/storage.md` describes the files.
 
 mod aside;
+mod bulk;
 mod cache;
 mod checkpoint;
 mod chosen;
@@ -13,6 +14,7 @@ mod excerpts;
 mod feed_items;
 mod files;
 mod frame;
+mod held_rounds;
 mod history;
 mod index;
 mod lean_round;
@@ -21,6 +23,7 @@ mod links;
 mod log;
 mod movement;
 mod next_life;
+mod packing;
 mod payees;
 mod payments;
 mod pending;
@@ -37,11 +40,14 @@ mod spans;
 mod stand_ins;
 mod stored_checkpoint;
 mod topics;
+mod traffic;
 mod unread;
 mod unsure;
 mod upkeep;
 mod verdict;
+mod writer;
 
+pub use bulk::Stretch;
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{MAX_PIECE_BYTES, checkpoint_digest, piece_hash};
 pub use chosen::{Chosen, Verdicts};
@@ -50,19 +56,19 @@ pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDi
 pub use feed_items::{hide_sub_accounts, payment};
 pub use history::{
     Backlog, Balances, Caller, Download, ERRANDS_AT_ONCE, Errand, FalseRound, Filled, HistoryError,
-    MOST_UNCERTIFIED, MOST_WANTED_RECEIPTS, OFFER_BYTES, Objects, Offer, PartName, Share, Thinning,
-    Trust, VolumeConfig, VolumeName, check_excerpts, check_rounds, decode_part, encode_part,
-    is_as_recorded,
+    MOST_UNCERTIFIED, MOST_WANTED_RECEIPTS, OFFER_BYTES, Objects, Offer, PartName, Payable, Share,
+    Thinning, Trust, VolumeConfig, VolumeName, check_excerpts, check_rounds, decode_part,
+    encode_part, is_as_recorded,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};
 pub use log::{DurableWrite, Log};
 pub use movement::{Cursor, Movement, MovementKind, Party, movements, returned_amounts};
-pub use next_life::NextLife;
+pub use next_life::{NextLife, PaidOut, StandingClose, Staying};
 pub use payees::Payees;
 pub use payments::Payments;
 pub use record::{Postponement, Record, Stall, Summary, Vouched};
-pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
+pub use recover::{open, open_as_staged, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use stand_ins::FetchedRound;
 pub use stored_checkpoint::{

@@ -1,33 +1,32 @@
-//! The writer: one write and one sync for each group of records.
+//! Appending: one write and one sync for each group of records.
 
 use std::collections::VecDeque;
 use std::{fs::File, io, sync::Arc};
 
-use borsh::BorshSerialize;
-use headwater_format::{HeadId, encode, encoded_len};
+use headwater_format::{HeadId, encoded_len};
 use headwater_mutants::mutant;
 
-use crate::files::{FORMAT_VERSION, SegmentId};
-use crate::frame::{BLOCK_BYTES, Borrowing, Frame, HEADER_BYTES, Kind};
+use crate::files::PLAIN_VERSION;
+use crate::frame::{HEADER_BYTES, Kind};
 use crate::recover::Groundwork;
 use crate::skipped::Carried;
-use crate::spans::Opening;
-use crate::{Aligned, Chosen, Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
+use crate::spans::{Opening, Spans};
+use crate::upkeep::NewSegment;
+use crate::writer::{DIRECT_BYTES, Writer};
+use crate::{Aligned, Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
 
-/// A buffer that grew past this is freed once appends are small again.
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
-
-/// Smaller writes pass the system's cache. Larger ones stay in it, as readers then fall behind what the
-/// store keeps in memory.
-const DIRECT_BYTES: usize = 256 << 10;
 /// Under heavy traffic, the full segments that the system is left to cache.
 const SEGMENTS_IN_MEMORY: usize = 2;
 /// Copies of the skipped transfers take at most one part in so many of the log.
 const CARRIED_SHARE: u64 = 16;
+/// An append of up to one part in so many of a segment is kept whole, though its round then cannot borrow.
+const UNSPLIT_SHARE: u64 = 8;
 
 pub struct Log {
     db: Database,
     head: HeadId,
+    /// Of the storage format that it writes.
+    version: u32,
     /// As of the durable records.
     facts: Summary,
     /// As of the staged ones, like the next two.
@@ -52,24 +51,11 @@ pub struct DurableWrite {
     pub blocks: Aligned,
 }
 
-struct Writer {
-    id: SegmentId,
-    file: Arc<dyn DiskFile>,
-    capacity: u64,
-    /// The segment's newest such record, and its frame's offset.
-    chosen: Option<(Arc<Chosen>, u32)>,
-    has_records: bool,
-    syncs: u32,
-    synced: u32,
-    /// The segment's bytes from the start of the block that `synced` is in.
-    buffer: Vec<u8>,
-    staged: Vec<(Frame, Option<Record>)>,
-}
-
 impl Log {
     pub(crate) fn new(
         db: Database,
         head: HeadId,
+        version: u32,
         facts: Summary,
         carried: Option<Carried>,
         groundwork: Option<Groundwork>,
@@ -80,6 +66,7 @@ impl Log {
         let mut log = Self {
             db,
             head,
+            version,
             facts,
             skipped,
             carried,
@@ -99,8 +86,24 @@ impl Log {
     ///
     /// They then go to a fresh segment, as nobody knows what a failed write or sync has left.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        self.make_room(records);
         self.stage_all(records)?;
         self.flush().inspect_err(|_| self.keep_unwritten([].iter()))
+    }
+
+    /// Goes on to the next segment if these do not fit, and that one is ready. Split between the two,
+    /// they would take two syncs. It never waits for the disk, and their append must follow.
+    pub fn make_room(&mut self, records: &[Record]) {
+        let Some(old) = self.writer.as_ref().filter(|it| it.staged.is_empty()) else { return };
+        let room = old.capacity.saturating_sub(old.end());
+        let most_bytes = (old.capacity / UNSPLIT_SHARE).min(DIRECT_BYTES as u64);
+        if room < most_bytes
+            && (room + 1..=most_bytes).contains(&records.iter().map(frame_bytes).sum())
+            && !self.must_carry_anew()
+            && let Some((new, logged)) = self.db.take_ready_segment(&old.file, old.traffic())
+        {
+            self.writer = self.open_segment(new, logged).ok();
+        }
     }
 
     /// Whether appending these takes one small write, and nothing else that could wait for the disk.
@@ -115,12 +118,14 @@ impl Log {
             Record::Rebase(_)
             | Record::Rewind(_)
             | Record::Undo(_)
+            | Record::NextLife(_)
             | Record::Skipped { .. }
             | Record::Vouched(_) => false,
             _ => true,
         };
         let bytes = records.iter().map(frame_bytes).sum::<u64>();
-        (1..DIRECT_BYTES as u64).contains(&bytes)
+        let staged_bytes = writer.end() - u64::from(writer.synced);
+        (1..DIRECT_BYTES as u64).contains(&(staged_bytes + bytes))
             && writer.end() + bytes <= writer.capacity
             && records.iter().all(is_plain)
             && writer.file.durable_handle().is_some()
@@ -130,8 +135,9 @@ impl Log {
     /// call [`Self::end_append`]. If this gives none, the log keeps them for [`Self::append`].
     pub fn begin_append(&mut self, records: &[Record]) -> Option<DurableWrite> {
         self.stage_all(records).ok()?;
-        let writer = self.writer.as_ref()?;
-        let (offset, blocks) = (writer.buffer_offset(), Aligned::padded(&writer.buffer));
+        let writer = self.writer.as_mut()?;
+        writer.fill_last_block();
+        let (offset, blocks) = writer.blocks();
         Some(DurableWrite { file: writer.file.durable_handle()?, offset, blocks })
     }
 
@@ -141,6 +147,7 @@ impl Log {
     }
 
     fn stage_all(&mut self, records: &[Record]) -> io::Result<()> {
+        self.admit(records).inspect_err(|_| self.unwritten.extend_from_slice(records))?;
         let earlier = std::mem::take(&mut self.unwritten);
         let mut unstaged = earlier.iter().chain(records).peekable();
         let mut stage = || {
@@ -157,9 +164,35 @@ impl Log {
         stage().inspect_err(|_| self.keep_unwritten(unstaged))
     }
 
+    fn admit(&self, records: &[Record]) -> io::Result<()> {
+        if self.shuts_out_installed_release(records) {
+            return Err(io::Error::other(
+                "release 0.9.0 has started this node, and could not guard from a log that has a \
+                 stay: install the new release here, and restart the node",
+            ));
+        }
+        // The node would start again, and a start waits for room. Only this process can still close.
+        let ends_the_process = |it: &Record| matches!(it, Record::NextLife(_));
+        if self.unwritten.iter().chain(records).any(ends_the_process)
+            && !mutant("start-again-on-a-full-disk")
+        {
+            self.db.shared.config.require_room(&*self.db.shared.disk)?;
+        }
+        Ok(())
+    }
+
+    /// That release guards if a staged program fails, and opens no log with a record that it does not
+    /// know. A member that is left out has been paid, and needs no guard.
+    fn shuts_out_installed_release(&self, records: &[Record]) -> bool {
+        let is_of_a_stay = |it: &Record| matches!(it, Record::Staying(_) | Record::NextLife(_));
+        self.version <= PLAIN_VERSION
+            && self.unwritten.iter().chain(records).any(is_of_a_stay)
+            && !mutant("log-a-stay-in-the-old-format")
+    }
+
     fn keep_unwritten<'a>(&mut self, unstaged: impl Iterator<Item = &'a Record>) {
         let staged = self.writer.take().into_iter().flat_map(|writer| writer.staged);
-        self.unwritten = staged.filter_map(|it| it.1).chain(unstaged.cloned()).collect();
+        self.unwritten = staged.filter_map(|it| it.record).chain(unstaged.cloned()).collect();
         self.go_back_to_durable();
     }
 
@@ -201,8 +234,7 @@ impl Log {
         let bytes = frame_bytes(record);
         let stays = |writer: &Writer| {
             // A round that borrows adds little here, and would be written whole in the next segment.
-            let fits =
-                writer.end() + bytes <= writer.capacity || writer.lender_for(record).is_some();
+            let fits = writer.end() + bytes <= writer.capacity || writer.lends_to(record);
             !writer.has_records || (!goes_back && fits)
         };
         let writer = match self.writer.take_if(|writer| stays(writer)) {
@@ -210,7 +242,7 @@ impl Log {
             None => self.next_segment()?,
         };
         let writer = self.writer.insert(writer);
-        let frame = writer.put_record(kind, number, record)?;
+        let staged = writer.put_record(kind, number, record)?;
         if let Record::Skipped { replaces, transfers } = record {
             let carried = self.skipped.clone();
             if *replaces {
@@ -222,7 +254,7 @@ impl Log {
                 self.db.ask_for_upkeep();
             }
         }
-        writer.staged.push((frame, Some(record.clone())));
+        writer.staged.push(staged);
         writer.has_records = true;
         match kind {
             Kind::Round => self.next_round = number + 1,
@@ -231,7 +263,7 @@ impl Log {
             }
             Kind::Certified => self.certified = number,
             Kind::Rebase => (self.next_round, self.certified) = (number + 1, 0),
-            Kind::Opening | Kind::Fact | Kind::Synced => {}
+            Kind::Opening | Kind::Fact | Kind::Synced | Kind::Filler => {}
         }
         Ok(())
     }
@@ -263,49 +295,45 @@ impl Log {
 
     fn next_segment(&mut self) -> io::Result<Writer> {
         self.flush()?;
-        let (filled, writes) = self.writer.as_ref().map_or((0, 0), |old| (old.synced, old.syncs));
-        let (id, file, capacity) = self.db.take_segment(filled, writes)?;
+        let traffic = self.writer.as_ref().map(Writer::traffic).unwrap_or_default();
+        let segment = self.db.take_segment(traffic)?;
         self.uncache_old_segment();
         // Opens it now, on a thread that may wait.
-        file.durable_handle();
-        let (buffer, staged) = (Vec::new(), Vec::new());
-        let mut writer = Writer {
-            id,
-            file,
-            capacity,
-            chosen: None,
-            has_records: false,
-            syncs: 0,
-            synced: 0,
-            buffer,
-            staged,
-        };
+        segment.1.durable_handle();
         let logged = self.db.catalog().logged.clone();
         self.db.mark_kept()?;
-        let (mut facts, carried) = (self.facts.clone(), self.carry_in_file(id)?);
+        if self.must_carry_anew() {
+            let new = Carried { id: segment.0, transfers: self.facts.skipped.clone() };
+            new.write(&*self.db.shared.disk, self.carried.as_ref().map(|old| old.id))?;
+            self.carried = Some(new);
+        }
+        self.open_segment(segment, logged)
+    }
+
+    /// Stages its opening.
+    fn open_segment(&self, (id, file, capacity): NewSegment, logged: Spans) -> io::Result<Writer> {
+        let mut writer = Writer::new(id, file, capacity, self.version <= PLAIN_VERSION);
+        let carried = self.carried.as_ref().filter(|_| self.carries_in_file()).map(|it| it.id);
+        let mut facts = self.facts.clone();
         if carried.is_some() {
             facts.skipped = Skipped::default();
         }
-        let opening = Opening { version: FORMAT_VERSION, head: self.head, facts, logged, carried };
-        let frame = writer.put(Kind::Opening, 0, &opening)?;
-        writer.staged.push((frame, None));
+        let opening = Opening { version: self.version, head: self.head, facts, logged, carried };
+        writer.stage_opening(&opening)?;
         // Many pending transfers must not make every append open a segment and copy them again.
         writer.capacity = capacity.max(2 * writer.end());
         Ok(writer)
     }
 
-    /// The file that segment `id` is to name. None if it has room for the skipped transfers itself.
-    fn carry_in_file(&mut self, id: SegmentId) -> io::Result<Option<SegmentId>> {
-        let (shared, transfers) = (&self.db.shared, self.facts.skipped.clone());
-        if encoded_len(&transfers) as u64 <= shared.config.largest_segment_bytes() / CARRIED_SHARE {
-            return Ok(None);
-        }
-        if self.carried.as_ref().is_none_or(|old| old.transfers != transfers) {
-            let new = Carried { id, transfers };
-            new.write(&*shared.disk, self.carried.as_ref().map(|old| old.id))?;
-            self.carried = Some(new);
-        }
-        Ok(self.carried.as_ref().map(|carried| carried.id))
+    /// Whether an opening has no room for the skipped transfers itself.
+    fn carries_in_file(&self) -> bool {
+        let room = self.db.shared.config.largest_segment_bytes() / CARRIED_SHARE;
+        encoded_len(&self.facts.skipped) as u64 > room
+    }
+
+    fn must_carry_anew(&self) -> bool {
+        let is_outdated = |old: &Carried| old.transfers != self.facts.skipped;
+        self.carries_in_file() && self.carried.as_ref().is_none_or(is_outdated)
     }
 
     /// The new segment then goes into an old one's memory, which costs far less than fresh memory.
@@ -323,6 +351,7 @@ impl Log {
         let Some(writer) = self.writer.as_mut().filter(|writer| !writer.staged.is_empty()) else {
             return Ok(());
         };
+        writer.fill_last_block();
         writer.write()?;
         if !mutant("no-log-sync") {
             writer.file.sync()?;
@@ -334,7 +363,7 @@ impl Log {
     fn on_synced(&mut self) {
         let writer = self.writer.as_mut().expect("it has just been written");
         writer.on_synced();
-        for record in writer.staged.iter().filter_map(|(_, record)| record.as_ref()) {
+        for record in writer.staged.iter().filter_map(|it| it.record.as_ref()) {
             self.facts.apply(record);
             if *record == Record::Vouched(Vouched::Through(0))
                 && self.facts.best.as_ref().is_none_or(|best| best.number() == 0)
@@ -349,74 +378,4 @@ impl Log {
 
 fn frame_bytes(record: &Record) -> u64 {
     (HEADER_BYTES + encoded_len(record)) as u64
-}
-
-impl Writer {
-    fn buffer_offset(&self) -> u64 {
-        (self.synced as usize / BLOCK_BYTES * BLOCK_BYTES) as u64
-    }
-
-    fn end(&self) -> u64 {
-        self.buffer_offset() + self.buffer.len() as u64
-    }
-
-    fn lender_for(&self, record: &Record) -> Option<u32> {
-        let (Record::Round(round), (chosen, offset)) = (record, self.chosen.as_ref()?) else {
-            return None;
-        };
-        chosen.leads_to(round).then_some(*offset)
-    }
-
-    fn put_record(&mut self, kind: Kind, number: u64, record: &Record) -> io::Result<Frame> {
-        if let Record::Round(round) = record
-            && let Some(lender) = self.lender_for(record)
-        {
-            let (whole, parcels) = (encode(record), Chosen::parcels_in(round));
-            let frame = self.put(kind, number, &Borrowing { whole, parcels, lender })?;
-            return Ok(Frame { lender: Some(lender), ..frame });
-        }
-        let frame = self.put(kind, number, record)?;
-        if let Record::Chosen(chosen) = record {
-            self.chosen = Some((chosen.clone(), frame.offset));
-        }
-        Ok(frame)
-    }
-
-    fn put(&mut self, kind: Kind, number: u64, payload: &impl BorshSerialize) -> io::Result<Frame> {
-        let (start, offset) = (self.buffer.len(), self.end() as u32);
-        self.buffer.resize(start + HEADER_BYTES, 0);
-        payload.serialize(&mut self.buffer)?;
-        let end = self.end().try_into().map_err(|_| misuse("a record is too large to log"))?;
-        let frame = Frame { kind, number, offset, end, synced: self.synced, lender: None };
-        frame.seal(self.id.tag, &mut self.buffer[start..])?;
-        Ok(frame)
-    }
-
-    fn write_closing_frame(&mut self) -> io::Result<()> {
-        let length = self.buffer.len();
-        self.put(Kind::Synced, 0, &())?;
-        self.write()?;
-        self.buffer.truncate(length);
-        Ok(())
-    }
-
-    fn write(&mut self) -> io::Result<()> {
-        let (offset, length) = (self.buffer_offset(), self.buffer.len());
-        if length < DIRECT_BYTES {
-            return self.file.write_blocks(offset, &Aligned::padded(&self.buffer));
-        }
-        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
-        let written = self.file.write_at(offset, &self.buffer);
-        self.buffer.truncate(length);
-        written
-    }
-
-    fn on_synced(&mut self) {
-        let length = self.buffer.len();
-        (self.synced, self.syncs) = (self.end() as u32, self.syncs + 1);
-        self.buffer.drain(..length / BLOCK_BYTES * BLOCK_BYTES);
-        if self.buffer.capacity() > KEPT_BUFFER_BYTES.max(1024 * length) {
-            self.buffer.shrink_to_fit();
-        }
-    }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, HeadId, LifeId, Manifest};
+use headwater_format::{Beginning, Certificate, EntryId, HeadId, LifeId, Manifest};
 use headwater_mutants::mutant;
 
 use crate::{Database, Log, Record, Summary};
@@ -20,13 +20,45 @@ pub struct NextLife {
     /// From the head's first manifest up to that life's.
     pub editions: Vec<Manifest>,
     pub first: Arc<Certificate>,
-    /// The operator has ordered a close since the order to stay.
-    pub closes: bool,
+}
+
+/// The operator's orders about a stay, and what has come of the last. It belongs to one life.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Staying {
+    pub order: Option<Vec<u8>>,
+    pub close: Option<StandingClose>,
+    pub paid_out: PaidOut,
+}
+
+/// A close that was ordered while a signature on a stay may have been out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StandingClose {
+    /// The head may have gone on already, so it holds in whatever life follows.
+    Undated,
+    /// The ledger has since shown that the next life had not begun.
+    BeforeTheStay,
+    /// One of those, in that next life. If the member has signed anything there, a later order
+    /// has replaced it, and this log is a backup.
+    Carried,
+}
+
+/// The inputs of pending transfers whose owners a stay has paid out.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaidOut {
+    /// The snapshot on which a life was settled had these.
+    pub unspent: Vec<EntryId>,
+    /// An older state had these, or a pending transfer makes them. Only history can tell.
+    pub unless_spent: Vec<EntryId>,
 }
 
 impl NextLife {
     pub fn manifest(&self) -> Manifest {
         Manifest::of_editions(self.editions.clone()).expect("a life has a manifest")
+    }
+
+    /// The last snapshot of the life before.
+    pub fn follows(&self) -> u64 {
+        self.editions.iter().rev().find_map(Manifest::beginning).map_or(0, |it| it.after.number)
     }
 }
 
@@ -53,20 +85,35 @@ impl Summary {
             return;
         };
         // A disk that was lost may have signed in the new life too.
-        let has_lost_data = self.least_to_publish > self.settled_by(&life);
+        let last = self.settled_by(&life);
+        let has_lost_data = self.least_to_publish > last;
         let least = life.first.number() + MAX_OPEN_ROUNDS;
         self.least_to_publish = (has_lost_data && !mutant("a-stay-ends-the-loss")).then_some(least);
-        (self.chosen, self.amending, self.staying) = Default::default();
+        // It may be all that any stayer has of the round that the new life follows from.
+        self.chosen
+            .take_if(|it| Some(it.number()) > last || mutant("a-stay-drops-the-chosen-round"));
+        let close = std::mem::take(&mut self.staying).close;
+        let closes = close == Some(StandingClose::Undated);
+        // No later life begins without a signature that the member gave in the next.
+        let is_next = self.lives_to(&life).count() == 1 || mutant("carry-a-close-through-lives");
+        let is_carried = close == Some(StandingClose::BeforeTheStay) && is_next;
+        self.staying.close = is_carried.then_some(StandingClose::Carried);
+        self.amending = None;
         if !mutant("closes-outlive-a-stay") {
-            (self.closing, self.ending) = (life.closes, false);
+            (self.closing, self.ending) = (closes, false);
             (self.close_reason, self.closers, self.stall, self.postponed) = Default::default();
         }
     }
 
     /// The snapshot on which the life of the best certificate was settled.
     fn settled_by(&self, life: &NextLife) -> Option<u64> {
-        let later = life.editions.iter().filter(|it| it.edition() > self.best_edition());
-        later.filter_map(Manifest::beginning).map(|it| it.after.number).next()
+        self.lives_to(life).map(|it| it.after.number).next()
+    }
+
+    /// Those after the best certificate's.
+    fn lives_to<'a>(&self, life: &'a NextLife) -> impl Iterator<Item = &'a Beginning> {
+        let best = self.best_edition();
+        life.editions.iter().filter(move |it| it.edition() > best).filter_map(Manifest::beginning)
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
 use crate::pending::PendingChunks;
-use crate::{Chosen, NextLife, Skipped, lean_round};
+use crate::{Chosen, NextLife, Skipped, Staying, lean_round};
 
 /// Stored by position, so new kinds go last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,8 +85,10 @@ pub enum Record {
     NextLife(Arc<NextLife>),
     /// As `Rewind`, for a stay: it drops certified rounds too.
     Undo(u64),
-    /// The operator's order to stay, and what has come of it. Replaces the last.
-    Staying(Vec<u8>),
+    /// Replaces the last.
+    Staying(Staying),
+    /// The `Settled` that follows is a stay without this member, so the head has not ended.
+    LeftOut,
 }
 
 /// An operator's order that the member start no close.
@@ -187,7 +189,12 @@ pub struct Summary {
     #[borsh(skip)]
     pub life: Option<Arc<NextLife>>,
     #[borsh(skip)]
-    pub staying: Option<Vec<u8>>,
+    pub staying: Staying,
+    #[borsh(skip)]
+    pub is_left_out: bool,
+    /// The folder is in the format of release 0.9.0, which must still be able to guard from it.
+    #[borsh(skip)]
+    pub is_plain: bool,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -251,7 +258,8 @@ impl Summary {
                 }
             }
             Record::NextLife(life) => self.life = Some(life.clone()),
-            Record::Staying(all) => self.staying = Some(all.clone()),
+            Record::Staying(all) => self.staying.clone_from(all),
+            Record::LeftOut => self.is_left_out = true,
             Record::Word(time_ms) => self.word_ms = *time_ms,
             // A group's leader that has none clears its followers' with an empty one.
             Record::Amending(all) => self.amending = (!all.is_empty()).then(|| all.clone()),

@@ -4,9 +4,10 @@ use std::{fmt::Display, io, sync::Arc};
 
 use borsh::BorshDeserialize;
 use headwater_format::{CheckpointRef, HeadId, decode};
+use headwater_mutants::mutant;
 
 use crate::checkpoint::Checkpoints;
-use crate::files::{self, FORMAT_VERSION, SegmentId};
+use crate::files::{self, FORMAT_VERSION, PLAIN_VERSION, SegmentId};
 use crate::frame::{Frame, Kind, Scan};
 use crate::history::History;
 use crate::skipped::Carried;
@@ -30,23 +31,44 @@ pub fn open(
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Database, Summary)> {
-    let (mut log, db, first) = open_unless(disk.clone(), head, config, Err)?;
+    open_in(FORMAT_VERSION, disk, head, config)
+}
+
+/// The same, but leaves the folder in a format that the release before can read. That one guards the
+/// money if a staged program fails.
+pub fn open_as_staged(
+    disk: Arc<dyn Disk>,
+    head: HeadId,
+    config: StoreConfig,
+) -> io::Result<(Log, Database, Summary)> {
+    open_in(PLAIN_VERSION, disk, head, config)
+}
+
+fn open_in(
+    least_version: u32,
+    disk: Arc<dyn Disk>,
+    head: HeadId,
+    config: StoreConfig,
+) -> io::Result<(Log, Database, Summary)> {
+    let (mut log, db, first) = open_unless(least_version, disk.clone(), head, config, Err)?;
     if !next_life::begin(&mut log, &db, &first)? {
         return Ok((log, db, first));
     }
     drop((log, db));
-    let (log, db, facts) = open_unless(disk, head, config, Err)?;
+    let (log, db, facts) = open_unless(least_version, disk, head, config, Err)?;
     let repairs = first.repairs.into_iter().chain(facts.repairs).collect();
     Ok((log, db, Summary { repairs, is_damaged: first.is_damaged || facts.is_damaged, ..facts }))
 }
 
 /// For a disk that is only read. It does without whatever gives errors.
 pub fn open_what_reads(disk: ReadOnlyDisk, head: HeadId) -> io::Result<(Database, Summary)> {
-    let (_, db, facts) = open_unless(Arc::new(disk), head, StoreConfig::default(), |_| Ok(()))?;
+    let (_, db, facts) =
+        open_unless(FORMAT_VERSION, Arc::new(disk), head, StoreConfig::default(), |_| Ok(()))?;
     Ok((db, facts))
 }
 
 fn open_unless(
+    least_version: u32,
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
@@ -61,9 +83,12 @@ fn open_unless(
     recovery.salvage_aside(&*disk, head, &names, &mut |_| {});
     recovery.compare_end(rested.or_else(|_| rest::recall(&*disk)));
     let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
-    let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs);
+    let written_version = version.unwrap_or(0).max(recovery.opening_version).max(least_version);
+    let is_plain = written_version <= PLAIN_VERSION;
+    let mut checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs);
+    checkpoints.may_pack = !is_plain || mutant("pack-a-checkpoint-in-the-old-format");
     // The identity file may only have failed a read.
-    let is_own = version.is_some() || recovery.has_opening;
+    let is_own = version.is_some() || recovery.opening_version > 0;
     let history = History::open(&*disk, head, is_own, &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
     let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, dropped, .. } = recovery;
@@ -80,8 +105,8 @@ fn open_unless(
     for number in db.certified_rounds().end..db.rounds().end {
         if_sound(db.round(number)).map(drop).or_else(on_unread)?;
     }
-    let has_identity = version == Some(FORMAT_VERSION);
-    let groundwork = Groundwork { has_identity, lost_carried: recovery.lost_carried, tails };
+    let new_version = Some(written_version).filter(|it| version != Some(*it));
+    let groundwork = Groundwork { new_version, lost_carried: recovery.lost_carried, tails };
     let undone = match groundwork.lay(&db, head) {
         Ok(()) => None,
         Err(error) => {
@@ -92,13 +117,14 @@ fn open_unless(
     if undone.is_none() {
         db.complete_sound_checkpoints(&names);
     }
-    let log = Log::new(db.clone(), head, facts.clone(), carried, undone);
-    Ok((log, db, Summary { repairs, is_damaged, ..facts }))
+    let log = Log::new(db.clone(), head, written_version, facts.clone(), carried, undone);
+    Ok((log, db, Summary { repairs, is_damaged, is_plain, ..facts }))
 }
 
 /// The writes that make what a start has read durable. No append may come before them.
 pub(crate) struct Groundwork {
-    has_identity: bool,
+    /// For the identity file.
+    new_version: Option<u32>,
     lost_carried: Option<SegmentId>,
     tails: Vec<Tail>,
 }
@@ -106,8 +132,8 @@ pub(crate) struct Groundwork {
 impl Groundwork {
     pub fn lay(&self, db: &Database, head: HeadId) -> io::Result<()> {
         let disk = &*db.shared.disk;
-        if !self.has_identity {
-            files::write_identity(disk, head)?;
+        if let Some(version) = self.new_version {
+            files::write_identity(disk, head, version)?;
         }
         self.lost_carried.map_or(Ok(()), |id| Carried::set_aside(disk, id))?;
         self.tails.iter().try_for_each(|tail| tail.write_again(disk))?;
@@ -173,14 +199,14 @@ struct Recovery {
     /// Of a file with records, which may yet be read.
     unread: Option<io::Error>,
     leaves_carried: bool,
-    /// Which names this head.
-    has_opening: bool,
+    /// Zero if no opening names this head.
+    opening_version: u32,
     /// Of the newest whole frame.
     end: Option<rest::Place>,
     repairs: Vec<String>,
 }
 
-/// A segment's whole frames, each with its record unless it is a round or an opening.
+/// A segment's whole frames, each with its record unless it is a round, an opening or a filler.
 struct Contents {
     id: SegmentId,
     frames: Vec<(Frame, Option<Record>)>,
@@ -228,9 +254,9 @@ impl Recovery {
             contents.unreadable.take().into_iter().for_each(|it| self.note_unread(id, it));
             self.end = self.end.max(contents.frames.last().map(|(frame, _)| (id, frame.end)));
             segments.push(contents);
-            if let Some(Opening { facts, logged, carried, .. }) = opening {
+            if let Some(Opening { version, facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
-                self.has_opening = true;
+                self.opening_version = version;
                 let carried = carried.filter(|_| !self.leaves_carried);
                 match carried.map(|id| Carried::read(disk, id)).transpose() {
                     Err(error) if is_damage(&error) => {
@@ -386,16 +412,16 @@ fn read_segment(
     let end = scan.frames.last().map_or(0, |frame| frame.end).max(offset);
     let tail = Tail { id, offset, bytes: scan.bytes[offset as usize..end as usize].to_vec() };
     for frame in scan.frames {
-        let payload = frame.stored(&scan.bytes);
         let record = match frame.kind {
-            Kind::Round => None,
+            Kind::Round | Kind::Filler => None,
             Kind::Opening => {
+                let payload = frame.stored(&scan.bytes);
                 let (version, owner) = <(u32, HeadId)>::deserialize(&mut &*payload)?;
                 files::check_owner(version, owner, head)?;
                 opening = Some(decode_whole(id, payload)?);
                 None
             }
-            _ => Some(decode_whole(id, payload)?),
+            _ => Some(decode_whole(id, &frame.payload(&scan.bytes))?),
         };
         frames.push((frame, record));
     }

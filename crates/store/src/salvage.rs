@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::{io, ops::Range, sync::Arc};
 
-use headwater_format::{Certificate, Hash, Round, decode};
+use headwater_format::{Certificate, Hash, Header, Manifest, Round, decode};
+use headwater_mutants::mutant;
 
 use crate::files::SegmentId;
 use crate::frame::{Kind, Scan};
@@ -30,8 +31,17 @@ impl Certified {
 
 impl Database {
     /// Segments also have rounds that were replaced, so a round counts only if it leads to a logged
-    /// certificate, or to the `best`. Does nothing if it has just looked for the same.
-    pub fn salvage_rounds(&self, wanted: Range<u64>, best: &Arc<Certificate>) -> io::Result<()> {
+    /// certificate that no stay has undone, or to the `best`. Does nothing if it has just looked for the same.
+    pub fn salvage_rounds(
+        &self,
+        wanted: Range<u64>,
+        best: &Arc<Certificate>,
+        manifest: &Manifest,
+    ) -> io::Result<()> {
+        let counts = |header: &Header| {
+            let is_undone = manifest.has_undone(header.edition(), || header.reference());
+            header.head == best.header.head && (!is_undone || mutant("salvage-undone-rounds"))
+        };
         let (disk, stand_ins) = (&*self.shared.disk, &self.shared.stand_ins);
         let is_same = |(done, by): &(Range<u64>, u64)| {
             done.start <= wanted.start && (done.end, *by) == (wanted.end, best.number())
@@ -57,9 +67,7 @@ impl Database {
             let (mut rounds, kept) = (Vec::new(), stand_ins.rounds());
             for frame in frames {
                 match decode(&frame.payload(&scan.bytes)) {
-                    Ok(Record::Certified(it)) if it.header.head == best.header.head => {
-                        certified.add(it);
-                    }
+                    Ok(Record::Certified(it)) if counts(&it.header) => certified.add(it),
                     Ok(Record::Round(it)) => {
                         rounds.extend(certified.vouch_for(Arc::unwrap_or_clone(it)));
                     }

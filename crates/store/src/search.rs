@@ -113,7 +113,7 @@ impl Search<'_> {
         let mut skipped = Vec::new();
         for reader in &self.readers {
             for slot in reader.find(in_log)?.iter().filter(|it| self.logged.contains(&it.number)) {
-                let decoded = Transfer::decode_with_id(&reader.transfer(slot)?).ok();
+                let decoded = Transfer::decode_with_id(&reader.transfer(slot, in_log)?).ok();
                 let Some((id, Transfer { body, .. })) = decoded.filter(|it| is_it(&it.1.body))
                 else {
                     continue;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ops::Range, sync::Arc};
 
-use headwater_format::decode;
 use headwater_format::limits::MAX_CHUNK_BYTES;
+use headwater_format::{Round, decode};
 use parking_lot::Mutex;
 
-use crate::files::{SCRATCH, SegmentId};
+use crate::files::{self, SCRATCH, SegmentId};
 use crate::frame::{self, Frame, Kind, Scan};
 use crate::index::{Filter, IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
 use crate::spans::Span;
@@ -175,8 +175,13 @@ impl Reader<'_> {
         Ok(slots)
     }
 
-    /// The bytes of the one transfer that `slot` points at.
-    pub fn transfer(&self, slot: &Slot) -> io::Result<Vec<u8>> {
+    /// The bytes of the transfer that `slot` has for `key`. After a collision, another's or none.
+    pub fn transfer(&self, slot: &Slot, key: Key) -> io::Result<Vec<u8>> {
+        if slot.is_in_packed_round() {
+            let cached = self.db.cached_round(self.span.id, slot.number);
+            let round = cached.map_or_else(|| self.read_and_keep(slot.number), Ok)?;
+            return Ok(key.find_in(&round, slot.skip_reason()?).unwrap_or_default().to_vec());
+        }
         let read = || {
             let (file, mut prefix) = (self.log_file()?, [0; LENGTH_BYTES]);
             file.read_at(slot.offset.into(), &mut prefix)?;
@@ -186,6 +191,15 @@ impl Reader<'_> {
             if is_whole { Ok(bytes) } else { Err(damaged("a transfer fails its checksum")) }
         };
         self.guard(slot.number, read())
+    }
+
+    /// Resends come in their first order, so the next look-up likely needs this round too.
+    fn read_and_keep(&self, number: u64) -> io::Result<Arc<Round>> {
+        let Some(Record::Round(round)) = self.record(Kind::Round, number)? else {
+            return Err(damaged("it is no round"));
+        };
+        self.db.keep_last_read(self.span.id, &round);
+        Ok(round)
     }
 
     fn index_file(&self) -> io::Result<Arc<dyn DiskFile>> {
@@ -248,7 +262,8 @@ impl Reader<'_> {
     /// Lists the frames of a segment that the log has left.
     fn scan(&self) -> io::Result<()> {
         let span = self.current_span()?;
-        let scanned = self.log_file().and_then(|file| Scan::of(&*file, span.id.tag));
+        let scanned =
+            self.log_file().and_then(|file| Scan::of_start(&*file, span.id.tag, span.bytes.end));
         let found = match scanned.and_then(|it| it.unreadable.map_or(Ok(it.frames), Err)) {
             Err(error) if is_damage(&error) => Vec::new(),
             other => other.inspect_err(|_| self.db.note_unread(&span))?,
@@ -310,9 +325,12 @@ impl Reader<'_> {
         let (bytes, filter) = (building.slots.encode(&self.span, whole), building.slots.filter());
         drop(building);
 
-        let mut scratch = self.db.create_stepped(self.disk(), SCRATCH)?;
+        let mut scratch = self.db.scratch_for_index()?;
         scratch.append(&bytes)?;
         scratch.sync()?;
+        if scratch.file.size()? > 2 * bytes.len() as u64 {
+            files::shrink_in_steps(&*scratch.file, bytes.len() as u64)?;
+        }
         self.disk().rename(SCRATCH, &self.span.id.index_name())?;
         let (index, _) = IndexFile::open(&*scratch.file, &self.span)?;
 

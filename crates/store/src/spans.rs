@@ -34,7 +34,8 @@ impl BorshSerialize for Opening {
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
         let Summary { word_ms, pending_after, successions, refusable, pending_at, .. } =
             &self.facts;
-        let has_stays = self.facts.life.is_some() || self.facts.staying.is_some();
+        let stays = (&self.facts.life, &self.facts.staying, self.facts.is_left_out);
+        let has_stays = stays != (&None, &Default::default(), false);
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
             && pending_at.is_empty()
@@ -47,9 +48,7 @@ impl BorshSerialize for Opening {
         (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
             .serialize(writer)?;
         match (&self.facts.amending, &self.facts.chosen) {
-            newest if has_stays => {
-                (newest, &self.facts.life, &self.facts.staying).serialize(writer)
-            }
+            newest if has_stays => (newest, stays).serialize(writer),
             (None, None) => Ok(()),
             newest => newest.serialize(writer),
         }
@@ -76,7 +75,8 @@ impl BorshDeserialize for Opening {
         let facts = Summary { refusable: added_later(rest)?, ..facts };
         let facts = Summary { amending: added_later(rest)?, ..facts };
         let facts = Summary { chosen: added_later(rest)?, ..facts };
-        let facts = Summary { life: added_later(rest)?, staying: added_later(rest)?, ..facts };
+        let (life, staying, is_left_out) = added_later(rest)?;
+        let facts = Summary { life, staying, is_left_out, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -1,5 +1,7 @@
 //! Background work: the next segment, index files, and pruning.
 
+mod spares;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -7,16 +9,18 @@ use std::sync::{Arc, atomic::Ordering};
 
 use headwater_mutants::mutant;
 
+pub(crate) use self::spares::NewSegment;
+use self::spares::Unfinished;
 use crate::database::Catalog;
-use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
-use crate::frame::BLOCK_BYTES;
+use crate::files::{self, SCRATCH, STEP_BYTES, SegmentId, SteppedFile};
 use crate::spans::Span;
-use crate::{Aligned, Database, Disk, DiskFile, is_damage};
+use crate::traffic::Traffic;
+use crate::{Database, Disk, DiskFile, is_damage};
 
-/// With appends this large, filling a file with zeros first costs more than it saves.
-const LARGE_WRITE_BYTES: u32 = 128 << 10;
 /// Pruned segments are kept for reuse, as far as the limit has room, and at least this many.
 const LEAST_KEPT_FREE: u64 = 2;
+/// A busy log has one step of its trash freed whenever it has grown by one part in so many of a segment.
+const FREEING_SHARE: u64 = 32;
 /// The most that background work leaves unsynced, under the heaviest traffic.
 const LARGEST_STEP_BYTES: usize = 1 << 20;
 
@@ -39,29 +43,26 @@ pub(crate) struct Stock {
     pub unmarked: Vec<SegmentId>,
     /// The one that the log has taken last, in this run.
     active: Option<SegmentId>,
-    spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
+    spare: Option<NewSegment>,
+    /// As of the last upkeep.
+    has_room: bool,
+    /// One that the log has left. Closing it could wait for the disk.
+    left: Option<Arc<dyn DiskFile>>,
     unfinished: Option<Unfinished>,
     /// How much the active segment is meant to hold.
     active_bytes: u64,
     next_sequence: u64,
-    /// How much the log wrote to the segment before that.
-    filled_bytes: u64,
-    /// How much it wrote there at a time, on average.
-    write_bytes: u32,
-    /// How many segments the last cut freed. The log needs about as many until the next.
-    last_cut: u64,
+    /// Of the segment before the active one.
+    traffic: Traffic,
+    /// The last checkpoint that freed segments, and how many. The log needs about as many until the next.
+    last_cut: (u64, u64),
     /// By checkpoint, how much of the log led up to it from the one before. The newest three.
     stretches: BTreeMap<u64, u64>,
     /// As the last upkeep found them, unless it failed: the checkpoint and the log's first round, and
     /// how much had been appended.
     last_upkeep: Option<((u64, u64), u64)>,
-}
-
-/// The next spare, while it is being filled with zeros.
-struct Unfinished {
-    name: String,
-    file: Arc<dyn DiskFile>,
-    planned_bytes: u64,
+    /// While there may be trash: how much must have been appended before more of it is freed.
+    frees_at: Option<u64>,
 }
 
 impl Stock {
@@ -74,14 +75,16 @@ impl Stock {
             unmarked: Vec::new(),
             active: None,
             spare: None,
+            has_room: false,
+            left: None,
             unfinished: None,
             active_bytes: 0,
             next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
-            filled_bytes: 0,
-            write_bytes: 0,
-            last_cut: 0,
+            traffic: Traffic::default(),
+            last_cut: (0, 0),
             stretches: BTreeMap::new(),
             last_upkeep: None,
+            frees_at: None,
         }
     }
 
@@ -129,23 +132,6 @@ impl Catalog {
         self.logged.spans.iter().map(share).sum()
     }
 
-    /// How much of the next spare should be zeros in the end, and by now. It keeps pace with the
-    /// log, because filling it all at once holds up the log's syncs.
-    fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
-        let stock = &self.stock;
-        let wanted_bytes = if stock.write_bytes >= LARGE_WRITE_BYTES { 0 } else { planned_bytes };
-        let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
-        let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
-        // Ready when the active segment is four fifths full.
-        let paced_bytes = planned_bytes * logged_bytes / stock.active_bytes.max(1) * 5 / 4;
-        (wanted_bytes, paced_bytes.max(STEP_BYTES as u64).min(wanted_bytes))
-    }
-
-    /// The oldest, or its transfers could stay on the disk long after history has let them expire.
-    fn take_free_segment(&mut self) -> Option<SegmentId> {
-        self.free_segments().first().copied().inspect(|id| _ = self.stock.used.remove(id))
-    }
-
     fn free_segments(&self) -> Vec<SegmentId> {
         let unkept = self.stock.used.difference(&self.stock.kept);
         unkept.copied().filter(|id| !self.refers_to(*id)).collect()
@@ -180,13 +166,15 @@ impl Database {
         let (ends, appended) = ((checkpoint, self.rounds().start), self.appended_bytes());
         let last = self.catalog().stock.last_upkeep.take();
         // Looking for waste lists the folder, which a log that has only grown is spared.
-        let sweeps = was_due || last.is_none_or(|last| last.0 != ends || last.1 == appended);
+        let is_busy = last.is_some_and(|last| last.1 < appended);
+        let sweeps = was_due || !is_busy || last.is_some_and(|last| last.0 != ends);
         // Each step runs even if one before it failed: on a full disk, the later ones make room.
         let steps = [
             self.prepare_spare(),
             if sweeps { self.prune_checkpoints(checkpoint) } else { Ok(()) },
             self.shared.stand_ins.prune(&*self.shared.disk, checkpoint),
             if sweeps { self.remove_unused() } else { Ok(()) },
+            self.free_trash(is_busy),
             self.index_segments(),
             self.set_kept_aside(),
             self.index_skipped(),
@@ -203,7 +191,7 @@ impl Database {
     }
 
     pub(crate) fn is_traffic_heavy(&self) -> bool {
-        self.catalog().stock.write_bytes >= LARGE_WRITE_BYTES
+        self.catalog().stock.traffic.is_heavy()
     }
 
     /// A file for background work.
@@ -211,9 +199,30 @@ impl Database {
         Ok(SteppedFile::new(disk.create(name)?, self.step_bytes()))
     }
 
+    /// The index of a segment that was cut, to be overwritten, or else a new file. Members cut at the
+    /// same checkpoint, and freeing all those indexes then would hold up their logs.
+    pub(crate) fn scratch_for_index(&self) -> io::Result<SteppedFile> {
+        let disk = &*self.shared.disk;
+        let file = match self.stale_indexes()?.first() {
+            Some(old) if disk.rename(old, SCRATCH).is_ok() => {
+                files::open_to_overwrite(disk, SCRATCH)
+            }
+            _ => disk.create(SCRATCH),
+        };
+        Ok(SteppedFile::new(file?, self.step_bytes()))
+    }
+
+    /// Oldest first.
+    fn stale_indexes(&self) -> io::Result<Vec<String>> {
+        let live =
+            BTreeSet::from_iter(self.catalog().logged.spans.iter().map(|it| it.id.index_name()));
+        let stale = |name: &String| files::is_numbered(name, "index-") && !live.contains(name);
+        Ok(self.shared.disk.list()?.into_iter().filter(stale).collect())
+    }
+
     /// Background writes are in proportion to the log's own, which may wait behind them.
     pub(crate) fn step_bytes(&self) -> usize {
-        let write_bytes = self.catalog().stock.write_bytes as usize;
+        let write_bytes = self.catalog().stock.traffic.write_bytes() as usize;
         (2 * write_bytes).next_power_of_two().clamp(STEP_BYTES / 2, LARGEST_STEP_BYTES)
     }
 
@@ -224,106 +233,6 @@ impl Database {
         let spare_bytes =
             (catalog.free_segments().len() as u64 + 2) * config.largest_segment_bytes();
         config.history_bytes.saturating_sub(catalog.log_bytes() + spare_bytes + index_bytes)
-    }
-
-    /// The log's next segment and how much it should hold, given what went into the last.
-    pub(crate) fn take_segment(
-        &self,
-        filled_bytes: u32,
-        writes: u32,
-    ) -> io::Result<(SegmentId, Arc<dyn DiskFile>, u64)> {
-        self.shared.config.require_room(&*self.shared.disk)?;
-        let secret = self.shared.disk.secret();
-        let mut catalog = self.catalog();
-        catalog.stock.filled_bytes = filled_bytes.into();
-        let planned_bytes = self.next_segment_bytes(&catalog.stock);
-        let stock = &mut catalog.stock;
-        let spare = stock.spare.take();
-        let id = spare.as_ref().map_or_else(|| next_id(stock, secret), |(id, ..)| *id);
-        let bytes = spare.as_ref().map_or(planned_bytes, |(.., bytes)| *bytes);
-        stock.used.insert(id);
-        (stock.active, stock.active_bytes) = (Some(id), bytes);
-        stock.write_bytes = filled_bytes / writes.max(1);
-        if let Some(spare) = spare {
-            return Ok(spare);
-        }
-        let (disk, recycled) = (&*self.shared.disk, catalog.take_free_segment());
-        drop(catalog);
-        let renamed =
-            recycled.is_some_and(|old| disk.rename(&old.log_name(), &id.log_name()).is_ok());
-        let file = match renamed {
-            true => files::open_to_overwrite(disk, &id.log_name())?,
-            false => disk.create(&id.log_name())?,
-        };
-        disk.sync_directory()?;
-        Ok((id, file, bytes))
-    }
-
-    fn next_segment_bytes(&self, stock: &Stock) -> u64 {
-        let config = &self.shared.config;
-        // Three to five times the last. Members log the same rounds, and at equal sizes would all
-        // index their segments at the same moment.
-        let sixteenths = 48 + stock.active.map_or(16, |id| id.tag % 33);
-        (stock.filled_bytes * sixteenths / 16)
-            .next_multiple_of(BLOCK_BYTES as u64)
-            .clamp(config.smallest_segment_bytes(), config.largest_segment_bytes())
-    }
-
-    /// Overwriting blocks that a file already has spares each sync a journal commit.
-    fn prepare_spare(&self) -> io::Result<()> {
-        let disk = &*self.shared.disk;
-        if self.catalog().stock.spare.is_some() {
-            return Ok(());
-        }
-        let unfinished = self.catalog().stock.unfinished.take();
-        let unfinished = unfinished.map_or_else(|| self.begin_spare(), Ok)?;
-        let Unfinished { name, file, planned_bytes } = &unfinished;
-        let (wanted_bytes, due_bytes) = self.catalog().fill_targets(*planned_bytes);
-        for offset in
-            (file.size()?.next_multiple_of(BLOCK_BYTES as u64)..due_bytes).step_by(STEP_BYTES)
-        {
-            let zeros = vec![0; STEP_BYTES.min((wanted_bytes - offset) as usize)];
-            let written = file.write_blocks(offset, &Aligned::padded(&zeros));
-            written.inspect_err(|_| {
-                // Half a spare is no use, and the log may need the room.
-                let _ = disk.remove(name);
-            })?;
-        }
-        let size = file.size()?;
-        if size < wanted_bytes {
-            self.catalog().stock.unfinished = Some(unfinished);
-            return Ok(());
-        }
-        file.sync().inspect_err(|_| _ = disk.remove(name))?;
-        let bytes = size.clamp(*planned_bytes, self.shared.config.largest_segment_bytes());
-
-        let secret = disk.secret();
-        let id = next_id(&mut self.catalog().stock, secret);
-        disk.rename(name, &id.log_name())?;
-        disk.sync_directory()?;
-        let stock = &mut self.catalog().stock;
-        if stock.active.is_some_and(|active| active > id) {
-            // The log could not wait, and segments must stay in order.
-            stock.used.insert(id);
-            self.ask_for_upkeep();
-        } else {
-            stock.spare = Some((id, unfinished.file, bytes));
-        }
-        Ok(())
-    }
-
-    fn begin_spare(&self) -> io::Result<Unfinished> {
-        let disk = &*self.shared.disk;
-        let mut catalog = self.catalog();
-        let planned_bytes = self.next_segment_bytes(&catalog.stock);
-        let recycled = catalog.take_free_segment();
-        drop(catalog);
-        let name = recycled.map_or(SPARE.into(), SegmentId::log_name);
-        let file = match recycled {
-            Some(_) => files::open_to_overwrite(disk, &name)?,
-            None => disk.create(&name)?,
-        };
-        Ok(Unfinished { name, file, planned_bytes })
     }
 
     fn prune(&self, checkpoint: u64) {
@@ -363,7 +272,9 @@ impl Database {
         }
         catalog.logged.drop_spans(count);
         if count > 0 {
-            catalog.stock.last_cut = count as u64;
+            let (by, freed) = catalog.stock.last_cut;
+            let earlier = if by == checkpoint { freed } else { 0 };
+            catalog.stock.last_cut = (checkpoint, earlier + count as u64);
         }
     }
 
@@ -436,8 +347,12 @@ impl Database {
         let last_read = catalog.last_read.take();
         let mut free = catalog.free_segments();
         let room = config.history_bytes.saturating_sub(catalog.log_bytes());
-        let kept =
-            catalog.stock.last_cut.min(room / config.largest_segment_bytes()).max(LEAST_KEPT_FREE);
+        let kept = catalog
+            .stock
+            .last_cut
+            .1
+            .min(room / config.largest_segment_bytes())
+            .max(LEAST_KEPT_FREE);
         let swollen: Vec<_> = free.extract_if(.., |id| swollen.contains(id)).collect();
         free.truncate(free.len().saturating_sub(kept as usize));
         free.extend(swollen);
@@ -447,18 +362,35 @@ impl Database {
 
         self.shared.open_logs.keep(|id| live.contains(&id));
         self.shared.open_indexes.keep(|id| live.contains(&id));
-        let indexes: BTreeSet<_> = live.iter().map(|id| id.index_name()).collect();
-        let stale = |name: &String| files::is_numbered(name, "index-") && !indexes.contains(name);
-        let names = disk.list()?.into_iter().filter(stale);
+        let mut names = self.stale_indexes()?;
+        names.truncate(names.len().saturating_sub(kept as usize));
         for name in free.into_iter().map(SegmentId::log_name).chain(names) {
             files::trash(disk, &name)?;
         }
-        files::empty_trash(disk)
+        self.catalog().stock.frees_at.get_or_insert(0);
+        Ok(())
     }
-}
 
-fn next_id(stock: &mut Stock, secret: u64) -> SegmentId {
-    stock.next_sequence += 1;
-    // Never zero, which is what an unused segment is full of.
-    SegmentId { sequence: stock.next_sequence - 1, tag: secret | 1 }
+    /// Members cut at the same checkpoint, and a disk that frees all that at once holds up their logs.
+    /// So beside light traffic this takes a step now and then, unless the room is needed.
+    fn free_trash(&self, is_busy: bool) -> io::Result<()> {
+        let (disk, appended) = (&*self.shared.disk, self.appended_bytes());
+        let Stock { frees_at: Some(due), has_room, traffic, .. } = self.catalog().stock else {
+            return Ok(());
+        };
+        let is_paced = is_busy && has_room && !traffic.is_heavy() && !mutant("free-all-at-once");
+        if is_paced && appended < due {
+            return Ok(());
+        }
+        let frees_at = if !is_paced {
+            files::empty_trash(disk).map(|()| None)?
+        } else if let Some(name) = disk.list()?.iter().find(|name| files::is_trash(name)) {
+            files::shrink_or_remove(disk, name)?;
+            Some(appended + self.shared.config.largest_segment_bytes() / FREEING_SHARE)
+        } else {
+            None
+        };
+        self.catalog().stock.frees_at = frees_at;
+        Ok(())
+    }
 }

@@ -6,7 +6,6 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
-use std::time::{Duration, Instant};
 use std::{error::Error, fs, panic};
 
 use fjall::config::{PartitioningPolicy, PinningPolicy};
@@ -17,12 +16,10 @@ const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 /// The least that the store allows. It bounds what a start must replay.
 const LOG_BYTES: u64 = 64 << 20;
-const SHORT_LOG_BYTES: u64 = 2 << 20;
 /// The first only flushes. With just one more, it spins for as long as that one compacts.
 const WORKERS: usize = 4;
 /// Those that the store keeps open for reading. A process must leave room for them.
 pub const OPEN_FILES: usize = 64;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A note of damage that a start would not come across, as in a filter.
 const DAMAGE_FILE: &str = "damage";
@@ -90,40 +87,9 @@ impl Table {
         builder.max_journaling_size(LOG_BYTES).worker_threads(WORKERS).open().map_err(classified)
     }
 
-    /// The same store with an empty log, if that was long. Every open reads all of the log, and the
-    /// store starts a new one only after 64 MB. A write lost here would show in the cache's sum.
-    pub fn with_short_log(self, table: &str) -> io::Result<Self> {
-        let log_bytes = self.database.journal_disk_space().map_err(classified)?;
-        if log_bytes <= SHORT_LOG_BYTES || self.table.approximate_len() == 0 {
-            return Ok(self);
-        }
-        self.table.rotate_memtable().map_err(classified)?;
-        let began = Instant::now();
-        while self.table.sealed_memtable_count() > 0 {
-            if began.elapsed() > FLUSH_PATIENCE {
-                return Ok(self);
-            }
-            std::thread::sleep(Duration::from_millis(2));
-        }
-        let folder = self.folder.clone();
-        drop(self);
-        for entry in fs::read_dir(&folder)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == "jnl") {
-                fs::File::create(path)?.sync_all()?;
-            }
-        }
-        Self::open(&folder, table)
-    }
-
     /// Another table in the same folder.
     pub fn sibling(&self, table: &str) -> io::Result<Self> {
         Self::table_of(self.folder.clone(), self.database.clone(), table)
-    }
-
-    /// Moves all rows from the store's log into its tables.
-    pub fn flush(&self) -> io::Result<()> {
-        self.table.rotate_memtable_and_wait().map_err(classified)
     }
 
     fn table_of(folder: PathBuf, database: Database, name: &str) -> io::Result<Self> {

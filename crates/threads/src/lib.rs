@@ -5,6 +5,7 @@
 //! [`Pool`] and [`blocking`]. Any other may use Tokio's, in a runtime from [`with_kept_threads`].
 
 mod crew;
+pub mod huge_pages;
 mod pool;
 
 use std::io;

@@ -13,7 +13,10 @@ use headwater_release::words::Call;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, RELEASE_PATH, TowerStatus};
+use crate::{
+    CERTIFICATE_PATH, CONTACT_PATH, GUARDS_STAYS_HEADER, MAX_MEMORY_BYTES, RELEASE_PATH,
+    TowerStatus,
+};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -68,8 +71,10 @@ impl TowerClient {
     pub async fn connect(&self) -> Result<Connection> {
         self.ask(|at| async move {
             let response = exchange(&at, websocket::request(self.get(&at, CONTACT_PATH))).await?;
+            let predates_stays = !response.headers().contains_key(GUARDS_STAYS_HEADER);
             let socket = websocket::accept(response, MAX_MEMORY_BYTES).await;
-            Ok(Connection { socket: socket.map_err(|error| silent(&at, error))?, reply_by: None })
+            let socket = socket.map_err(|error| silent(&at, error))?;
+            Ok(Connection { socket, predates_stays, reply_by: None })
         })
         .await
     }
@@ -123,6 +128,7 @@ fn silent(at: &Endpoint, error: impl Into<anyhow::Error>) -> anyhow::Error {
 /// Contacts need not wait for replies, and one reply may answer several. Any error ends it.
 pub struct Connection {
     socket: Socket,
+    predates_stays: bool,
     /// Set while a contact has been sent since the last reply.
     reply_by: Option<Instant>,
 }
@@ -145,7 +151,8 @@ impl Connection {
             };
             if let Message::Binary(bytes) = message.context("it closed the connection")?? {
                 self.reply_by = None;
-                return decode(&bytes).context("it is not a watchtower of this version");
+                let reply = decode(&bytes).context("it is not a watchtower of this version")?;
+                return Ok(Reply { predates_stays: self.predates_stays, ..reply });
             }
         }
     }

@@ -22,6 +22,9 @@ use crate::{Best, KnownManifest, Verified, describe};
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
     A deposit to it can be recovered after its deadline";
 
+const HAS_STAYED: &str = "nothing was paid out, as the head has gone on after a stay, with this \
+    firm in it. To close it again, run this with --yes";
+
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Exit {
@@ -34,6 +37,7 @@ pub struct Exit {
     leaving: Leaving,
     expects_higher: bool,
     has_seen_close: AtomicBool,
+    after_stay: Option<Certificate>,
 }
 
 /// What is left to do at one tip, if no higher certificate turns up.
@@ -67,6 +71,8 @@ pub struct Forecast {
     pub pages_unpaid: u64,
     /// Likewise for lists of withdrawals.
     pub lists_unpaid: usize,
+    /// A stay has settled it, so the other members go on.
+    pub is_by_stay: bool,
     /// The one that a contest must beat.
     #[serde(skip)]
     pub on_ledger: Certificate,
@@ -90,12 +96,18 @@ impl Exit {
         fuel: SecretKey,
     ) -> Result<Self> {
         let (key, ledger) = (closer.public(), ledger.expecting(Stamp::known_from(&manifest, None)));
-        let views = Views::new(&ledger, &manifest, fuel.public());
-        let manifest = KnownManifest::new(manifest.first().clone());
-        manifest.on_view(&look(&views).await?);
-        let funds = manifest.get().funds_of(&key).with_context(|| {
+        let (first, views) = (manifest.first(), || Views::new(&ledger, &manifest, fuel.public()));
+        let mut view = look(&views().following_stays()).await?;
+        let newest = view.manifest_after(first).unwrap_or(first);
+        let funds = newest.funds_of(&key).with_context(|| {
             format!("{key} is not the head key or funds key of any member of this head")
         })?;
+        // The firm's money has left the head with the first stay that went on without it.
+        if let Some(stop) = newest.stop_for(first, &[funds]) {
+            view = look(&views().in_life(newest.before(stop).life())).await?;
+        }
+        let manifest = KnownManifest::new(first.clone());
+        manifest.on_view(&view);
         Ok(Self {
             manifest,
             funds,
@@ -105,6 +117,7 @@ impl Exit {
             leaving: Leaving { verified: None, closes_from: Some(0) },
             expects_higher: false,
             has_seen_close: false.into(),
+            after_stay: view.lives.and(view.head).map(|it| it.certificate),
         })
     }
 
@@ -132,7 +145,15 @@ impl Exit {
     }
 
     fn views(&self) -> Views {
-        Views::new(&self.ledger, &self.manifest.get(), self.fuel.public())
+        let manifest = self.manifest.get();
+        let views = Views::new(&self.ledger, &manifest, self.fuel.public());
+        views.in_life(manifest.life()).following_member(self.funds)
+    }
+
+    /// The ledger's certificate, if the head has had a stay. A kit's may then be undone, or of a
+    /// life that this firm has no part in.
+    pub fn certificate_after_stay(&self) -> Option<&Certificate> {
+        self.after_stay.as_ref()
     }
 
     /// The head's newest manifest on the ledger, which goes on following it while the exit runs.
@@ -170,19 +191,22 @@ impl Exit {
             Some(self.closer.clone()),
         )
         .expecting_higher(self.expects_higher);
-        let mut tip = None;
+        let (mut tip, life) = (None, self.manifest.get().life());
         let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
             let best = best.borrow().clone().expect("an exit starts with a certificate");
             let Some(forecast) = self.forecast_at(view, &best) else {
                 return ControlFlow::Break(Err(anyhow!(NOT_OPENED)));
             };
+            if self.leaving.closes_from.is_none() && self.manifest.get().life() != life {
+                return ControlFlow::Break(Err(anyhow!(HAS_STAYED)));
+            }
             // A turn may have overtaken the close.
             if self.leaving.closes_from.is_some()
                 && let Err(error) = self.require_a_say(&forecast, view, &best)
             {
                 return ControlFlow::Break(Err(error));
             }
-            if view.final_certificate().is_some() {
+            if view.final_header().is_some() {
                 return ControlFlow::Break(Ok(forecast));
             }
             if tip.replace(view.tip) != Some(view.tip) {
@@ -221,15 +245,20 @@ impl Exit {
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
         self.manifest.on_view(view);
         let (on_ledger, manifest) = (view.head.as_ref()?, self.manifest.get());
-        let fallback = self.leaving.fallback(view);
-        let higher = self
-            .leaving
-            .knowledge(view, Some(best), fallback.as_deref())
-            .highest_accepted(on_ledger);
+        let verified = self.leaving.verified();
+        let higher =
+            self.leaving.knowledge(view, Some(best), &verified).highest_accepted(on_ledger);
         let theirs = &on_ledger.certificate.header;
         let highest = higher.map_or(theirs, |it| &it.header);
+        let until_final = view.end_height().map(|it| it.saturating_sub(view.last_final.height));
+        let next = view.lives.as_ref().zip(view.ending()).map(|(all, it)| all.manifest_after(it));
+        let own_next = next.filter(|it| it.member_funded_by(&self.funds).is_some());
         let (header, steps, blocks_until_paid) = match on_ledger.phase {
+            _ if let Some((next, wait)) = own_next.as_ref().zip(until_final) => {
+                (theirs, vec![Step::Close, Step::Settle], wait + next.terms.window_blocks + 2)
+            }
             Phase::Settled { .. } => (theirs, vec![], 0),
+            _ if until_final.is_some() => (theirs, vec![], 0),
             _ if highest.last => (highest, vec![Step::Settle], 1),
             Phase::Open => {
                 let window = manifest.at(highest.edition()).terms.window_blocks;
@@ -240,11 +269,11 @@ impl Exit {
             }
             Phase::Closed { blocks_left, .. } => (theirs, vec![Step::Settle], blocks_left + 1),
         };
-        let (blocks_until_final, pages_paid) = match &on_ledger.phase {
-            Phase::Settled { height, paid_pages } => {
-                (height.saturating_sub(view.last_final.height), paid_pages.len())
-            }
-            _ => (blocks_until_paid + FINALITY_BLOCKS, 0),
+        let blocks_until_final =
+            until_final.filter(|_| steps.is_empty()).unwrap_or(blocks_until_paid + FINALITY_BLOCKS);
+        let fees = match &own_next {
+            Some(next) => next.terms.dispute_fee.max(view.min_fee) * steps.len() as u64,
+            None => exit_fuel(view, &manifest, higher).needs,
         };
         let member = manifest.at(header.edition()).member_funded_by(&self.funds);
         Some(Forecast {
@@ -258,7 +287,8 @@ impl Exit {
             assets: manifest
                 .other_sums(&member.map(|it| header.member_amounts(it)).unwrap_or_default()),
             paid_to: Address::owner_only(self.funds),
-            fees: exit_fuel(view, &manifest, higher).needs,
+            fees,
+            is_by_stay: view.ending().is_some() && own_next.is_none(),
             fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),
             steps,
             blocks_until_paid,
@@ -266,7 +296,7 @@ impl Exit {
             block_ms: view.block_ms,
             can_be_contested: blocks_until_paid > 1,
             lists_unpaid: view.head.as_ref().map_or(0, |it| it.lists.len()),
-            pages_unpaid: header.other_owners.page_count().saturating_sub(pages_paid as u64),
+            pages_unpaid: view.pages_unpaid(header),
         })
     }
 }

@@ -25,20 +25,17 @@ pub(crate) struct Leaving {
 }
 
 impl Leaving {
-    /// The highest that the ledger accepts, as [`Knowledge::own`].
-    pub fn fallback(&self, view: &HeadView) -> Best {
-        let (head, verified) = (view.head.as_ref()?, self.verified.as_ref()?.borrow());
-        let mut higher = verified.iter().take_while(|it| it.rank() > head.certificate.rank());
-        higher.find(|it| head.accepts(it)).cloned()
+    pub fn verified(&self) -> Verified {
+        self.verified.as_ref().map_or_else(Vec::new, |it| it.borrow().clone())
     }
 
     pub fn knowledge<'a>(
         &self,
         view: &HeadView,
         best: Option<&'a Certificate>,
-        own: Option<&'a Certificate>,
+        verified: &'a Verified,
     ) -> Knowledge<'a> {
-        let knows = Knowledge { own, ..Knowledge::of_certificate(best, false) };
+        let knows = Knowledge { verified, ..Knowledge::of_certificate(best, false) };
         let closing = view.head.as_ref().zip(self.closes_from).is_some_and(|(head, least)| {
             knows.highest_accepted(head).unwrap_or(&head.certificate).number() >= least
         });
@@ -79,9 +76,8 @@ pub(crate) async fn keep_guard<T>(
         }
         view = loop {
             let certificate = best.borrow_and_update().clone();
-            let fallback = leaving.fallback(&view);
-            let (highest, own) = (certificate.as_deref(), fallback.as_deref());
-            for transfer in guard.offers(&view, &leaving.knowledge(&view, highest, own)) {
+            let (highest, verified) = (certificate.as_deref(), leaving.verified());
+            for transfer in guard.offers(&view, &leaving.knowledge(&view, highest, &verified)) {
                 offers.send(transfer);
             }
             tokio::select! {
@@ -97,14 +93,19 @@ pub(crate) async fn keep_guard<T>(
 pub fn describe(view: &HeadView) -> String {
     let Some(head) = &view.head else { return "not opened".into() };
     let snapshot = head.certificate.number();
+    let finality = if view.final_header().is_some() { "final" } else { "not yet final" };
+    if let Some(ended) = view.ending() {
+        let height = ended.height;
+        return format!(
+            "settled on snapshot {snapshot} by a stay in block {height}, which is {finality}"
+        );
+    }
     match head.phase {
         Phase::Open => "open".into(),
         Phase::Closed { height, .. } => {
             format!("closed in block {height}, now at snapshot {snapshot}")
         }
         Phase::Settled { height, .. } => {
-            let finality =
-                if view.final_certificate().is_some() { "final" } else { "not yet final" };
             format!("settled on snapshot {snapshot} in block {height}, which is {finality}")
         }
     }

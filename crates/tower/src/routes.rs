@@ -25,7 +25,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::sentry::{NotStored, Sentry};
-use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, RELEASE_PATH, TowerStatus};
+use crate::{
+    CERTIFICATE_PATH, CONTACT_PATH, GUARDS_STAYS_HEADER, MAX_MEMORY_BYTES, RELEASE_PATH,
+    TowerStatus,
+};
 
 /// A member makes contact every second, so after this its connection is dead.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
@@ -86,15 +89,18 @@ async fn contact(
         return (StatusCode::TOO_MANY_REQUESTS, "it has too many connections").into_response();
     };
     let allowance = Allowance::per_second(IDLE_FRAMES_PER_S);
-    upgrade.accept(MAX_MEMORY_BYTES, MAX_MEMORY_BYTES, allowance, async move |socket| {
-        tokio::select! {
-            Err(error) = answer_contacts(socket, &sentry) => {
-                tracing::info!("the member's connection has ended: {error:#}");
+    let guards_stays = (!sentry.predates_stays).then_some([(GUARDS_STAYS_HEADER, "yes")]);
+    let response =
+        upgrade.accept(MAX_MEMORY_BYTES, MAX_MEMORY_BYTES, allowance, async move |socket| {
+            tokio::select! {
+                Err(error) = answer_contacts(socket, &sentry) => {
+                    tracing::info!("the member's connection has ended: {error:#}");
+                }
+                Ok(()) = token.changed() => {}
             }
-            Ok(()) = token.changed() => {}
-        }
-        drop(slot);
-    })
+            drop(slot);
+        });
+    (guards_stays, response).into_response()
 }
 
 async fn answer_contacts(mut socket: Served, sentry: &Arc<Sentry>) -> Result<Infallible> {

@@ -7,7 +7,8 @@ use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest, PublicKey};
 use headwater_guard::{Guard, Unwanted, reserve_amount};
 use headwater_ledger_net::{Lookout, now};
-use headwater_marks::{Contact, Reply};
+use headwater_marks::{Contact, Reply, obstacle_after_a_stay};
+use headwater_release::Image;
 use headwater_threads::blocking;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -69,6 +70,7 @@ pub(crate) struct Sentry {
     writing_since: Mutex<Option<Instant>>,
     ledger: watch::Sender<Option<LedgerSeen>>,
     shares_fuel_key: watch::Receiver<bool>,
+    pub predates_stays: bool,
 }
 
 impl Sentry {
@@ -90,6 +92,7 @@ impl Sentry {
             writing_since: Mutex::default(),
             ledger: watch::Sender::new(None),
             shares_fuel_key,
+            predates_stays: Image::predates_stays(),
         })
     }
 
@@ -134,8 +137,8 @@ impl Sentry {
         let stored = self.store(&mut vault, contact);
         let obstacle = stored.as_ref().err().map(ToString::to_string);
         let obstacle = obstacle.or_else(|| self.ledger_obstacle());
-        let reply = Reply { memory: vault.memory().clone(), obstacle, asked_us: contact.asked_us };
-        Ok((reply, stored))
+        let (memory, asked_us) = (vault.memory().clone(), contact.asked_us);
+        Ok((Reply { memory, obstacle, asked_us, predates_stays: self.predates_stays }, stored))
     }
 
     fn store(&self, vault: &mut Vault, contact: &Contact) -> Result<(), NotStored> {
@@ -223,6 +226,11 @@ impl Sentry {
     }
 
     fn ledger_obstacle(&self) -> Option<String> {
+        if self.predates_stays
+            && let Some(why) = obstacle_after_a_stay(&self.manifest.get())
+        {
+            return Some(why.into());
+        }
         let edition = self.best.borrow().as_ref().map_or(0, |it| it.header.edition());
         match &*self.ledger.borrow() {
             Some(LedgerSeen { fuel_warning: Some(why), .. }) => Some(why.clone()),

@@ -1,17 +1,17 @@
-//! Archives of earlier heads, whose ids a new journal is to adopt.
+//! Archives of earlier heads, whose ids a release up to 0.9.0 has given to this journal.
 
 use std::ffi::OsString;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
 use headwater_book::{Event, Question};
-use headwater_format::{Account, AppliedRound, HeadId, HeaderRef};
+use headwater_format::{AppliedRound, HeadId, HeaderRef};
 use headwater_inquiry::archives::Pager;
 use headwater_reconcile::{Archive, Chain, Lineage};
 
-use crate::{Records, doubled};
+use crate::doubled;
 
 const FILE: &str = "archives";
 
@@ -37,13 +37,6 @@ pub fn list_in(
         }
     }
     Ok(())
-}
-
-pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
-    let rows = archives
-        .iter()
-        .map(|it| (it.head, it.folder.as_os_str().as_bytes(), it.settled, it.settled_ms));
-    doubled::write(&journal.join(FILE), &Vec::from_iter(rows))
 }
 
 pub fn read(journal: &Path) -> Result<Vec<Archived>> {
@@ -79,29 +72,6 @@ impl Archived {
 impl Reader {
     pub fn answer(&self, question: &Question) -> Result<Event> {
         Pager { settled: self.settled, rounds: |first| self.rounds(first) }.answer(question)
-    }
-
-    /// Each account's last key and book, as far as the archive shows them.
-    pub fn records(&self) -> Result<Records> {
-        let (mut records, mut next) = (Records::new(), 1);
-        let mut note = |account, key: Option<_>, book: Option<_>| {
-            let record = records.entry(account).or_insert_with(|| Account::initial(&account));
-            (record.key, record.book) = (key.unwrap_or(record.key), book.or(record.book));
-        };
-        while next <= self.settled {
-            for round in self.rounds(next)? {
-                for body in round.transfers.iter().map(|it| &it.transfer.body) {
-                    if let Some(link) = body.link() {
-                        note(link.book, None, Some(link.book));
-                        note(link.from.account(), None, Some(link.book));
-                    } else if let Some(rekey) = body.rekey() {
-                        note(rekey.account, Some(rekey.key), rekey.book);
-                    }
-                }
-                next = round.header.number + 1;
-            }
-        }
-        Ok(records)
     }
 
     /// Checked, and never empty. They start at `first`, or where the archive does.

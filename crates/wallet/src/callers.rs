@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::core::Handle;
 
-/// Stands for a single order's `ordered_with`, a field that a partner of release 0.8.0 would refuse.
+/// A single order's `ordered_with`.
 pub const HEADER: &str = "headwater-ordered-with";
 pub const PATH: &str = "/v1/order-tokens";
 /// The most orders in one request to [`PATH`].

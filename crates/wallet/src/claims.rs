@@ -16,7 +16,7 @@ use headwater_files::Found;
 use headwater_format::{Address, hash_of};
 
 use crate::journal::LOST_AND_FOUND;
-use crate::journal::{CACHE_FOLDER, OLD_TABLE, Store};
+use crate::journal::{CACHE_FOLDER, OLD_TABLE, OldStore};
 pub use formers::keep_formers;
 use list::List;
 
@@ -140,7 +140,7 @@ fn paid_in_cache(folder: &Path) -> Result<Option<(Scope, BTreeSet<IdHash>)>> {
     if !crate::journal::exists(&folder.join(CACHE_FOLDER))? {
         return Ok(None);
     }
-    let (scopes, paid) = old::paid_in(&Store::open(&folder.join(CACHE_FOLDER), OLD_TABLE)?)?;
+    let (scopes, paid) = old::paid_in(&OldStore::open(&folder.join(CACHE_FOLDER), OLD_TABLE)?)?;
     let journal = folder.parent().context("it is in no journal")?;
     Ok(scopes.into_iter().find(|it| Claims::folder(journal, *it) == folder).map(|it| (it, paid)))
 }

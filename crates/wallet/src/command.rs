@@ -118,7 +118,8 @@ impl Command {
     ) -> Result<Vec<Reply>> {
         self.freed.date(&mut requests)?;
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
-        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &[]))?;
+        let ids = Vec::from_iter(keys.iter().map(|key| (*key, None)));
+        let contents = self.open_cache(|rows| Cache::open_for(rows, &ids))?;
         let claimed = self.claims.claim(&keys)?;
         let mut replies: Vec<_> = keys
             .iter()
@@ -189,7 +190,7 @@ fn release(
         match reply.as_ref().map(|it| it.state) {
             Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
             | Err(Refusal::Settled) => _ = settled.insert(*key),
-            Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => {}
+            Ok(State::Ended { .. }) | Err(Refusal::Conflict(_) | Refusal::Rivals { .. }) => {}
             _ => free.extend(Some(key).filter(|key| is_unsigned(key, reply))),
         }
     }

@@ -16,6 +16,7 @@ use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
 
+use crate::questions::Members;
 use crate::webhook::Webhook;
 use crate::{Journal, Node, RemoteWallet, Verifier, cursors, keys};
 
@@ -146,7 +147,15 @@ pub(crate) struct Remotes {
     pub webhook: Option<Webhook>,
 }
 
+fn owners_of(signers: &BTreeMap<String, Signer>) -> Vec<PublicKey> {
+    Vec::from_iter(BTreeSet::from_iter(signers.values().map(|it| it.address.owner)))
+}
+
 impl Setup {
+    pub(crate) fn owners(&self) -> Vec<PublicKey> {
+        owners_of(&self.signers)
+    }
+
     /// Relative paths in the file start at its folder.
     pub fn load(path: &Path) -> Result<Self> {
         Self::resolve(read_toml(path)?, path).with_context(|| path.display().to_string())
@@ -164,8 +173,8 @@ impl Setup {
         );
         let ledger = LedgerClient::new(ServiceUrl::list(&file.ledger), ledger_ca_file.as_deref());
         let ledger = Some(ledger.context("`ledger`")?);
+        let head = manifest.head_id();
         let verifier = Arc::new(Verifier::new(manifest, ledger, file.read_all));
-        let head = verifier.head();
         let listen = file.api.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let mut api =
             ServerConfig { listen, tls: file.api.tls, ..ServerConfig::new(file.api.tokens) };
@@ -186,7 +195,7 @@ impl Setup {
             if let Some(cursor) = &account.feed_from {
                 ensure!(
                     cursors::is_marked(cursor),
-                    "`accounts.{name}.feed_from`: give it as a move has printed it"
+                    "`accounts.{name}.feed_from`: give it as it was printed"
                 );
                 match cursors::read_incoming(cursor, head) {
                     Ok(first) => _ = feed_starts.insert(name.clone(), first.snapshot),
@@ -198,12 +207,14 @@ impl Setup {
             }
             let signer = account.resolve(folder, head, remembered.get(&name));
             let mut signer = signer.with_context(|| format!("`accounts.{name}`"))?;
-            signer.lacks_old_ids = !is_new && crate::moving::lacks_ids_of(&journal, &signer)?;
+            signer.lacks_old_ids =
+                !is_new && crate::earlier_heads::lacks_ids_of(&journal, &signer)?;
             for address in signer.formers.iter().chain([&signer.address]) {
                 ensure!(addresses.insert(*address), "`accounts.{name}` repeats {address}");
             }
             signers.insert(name, signer);
         }
+        verifier.note_owners(owners_of(&signers));
         let disowned = file.disowned;
         let path = path.into();
         Ok(Self {
@@ -225,7 +236,15 @@ impl Setup {
     pub async fn check(&self) -> Result<()> {
         Server::check(&self.api).context("`api`")?;
         Journal::check_exists(&self.journal)?;
-        self.require_mark().await
+        self.require_binding()?;
+        self.require_finished_move().await
+    }
+
+    /// For questions before any engine runs. They are answered only while the second part is kept.
+    pub(crate) fn members(&self) -> (Members, impl Sized + use<>) {
+        let (remotes, link) =
+            (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
+        (Members::new(remotes.1, self.verifier.clone(), link.1), (remotes.0, link.0))
     }
 
     /// Those that the file names, former ones too.
@@ -237,10 +256,6 @@ impl Setup {
     /// Each account, with the key that the file gives it.
     pub fn keys(&self) -> BTreeMap<Address, PublicKey> {
         self.signers.values().map(|it| (it.address, it.key.public())).collect()
-    }
-
-    pub fn nodes(&self) -> &[Node] {
-        &self.remotes.nodes
     }
 
     /// Each account's name and address.

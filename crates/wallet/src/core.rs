@@ -1,20 +1,25 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
+mod calls;
 #[cfg(test)]
 mod crowding;
+mod inbox;
+mod waiting;
 mod writers;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
 use headwater_book::*;
-use tokio::sync::{mpsc, oneshot, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use tracing::{error, info, warn};
 
 use crate::archives::Archived;
@@ -24,15 +29,26 @@ use crate::journal::{Contents, Seal, Store};
 use crate::link::{self, LinkState};
 use crate::questions::Members;
 use crate::report::{LONG_READ, explain_bar, explain_correction};
+use crate::waits::Waits;
 use crate::{Time, Verifier};
-use writers::{ForCache, ForOrders, Replies, Word};
+pub use calls::Allowance;
+use calls::{Call, Calls};
+use inbox::{Inbox, Senders};
+pub use waiting::Ticket;
+use waiting::Waiting;
+use writers::{Batch, CacheState, ForOrders, Word, Writers};
 
-const QUEUED_MESSAGES: usize = 4096;
-const BATCH_MESSAGES: usize = 1024;
+/// The longest that an order waits for others to share its costs.
+const ORDER_GAP: Duration = Duration::from_millis(1);
 /// Every look-up goes through the rows of each batch that waits for the cache, so those are few.
-const BATCHES_BEFORE_CACHE: usize = 4;
+const BATCHES_BEFORE_CACHE: usize = 16;
 const BATCHES_BEFORE_ORDERS: usize = 256;
 const TICK: Duration = Duration::from_millis(50);
+/// A full file of orders is written afresh once it has so many tasks for each that is still pending.
+/// During a backlog that would else copy most of them, again and again, while all orders wait.
+const TASKS_FOR_EACH_KEPT: usize = 8;
+/// Or once so many have ended, which bounds what a start reads.
+const MOST_ENDED_TASKS: usize = 2 * MAX_PENDING;
 /// Stopping is safe at any moment, so a tidy close is not worth a long wait.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -42,27 +58,25 @@ pub type Wallet = Engine<Store>;
 /// returns true, a later call has the only earlier tasks that it still needs to keep.
 pub type Keeper = Box<dyn FnMut(Option<&[Task]>, &Effects) -> Result<bool> + Send>;
 
+type Look = Box<dyn FnOnce(&mut Wallet, &mut Batch) + Send>;
+
 enum Message {
     Events(Vec<Event>),
-    Requests(Vec<Keyed>, oneshot::Sender<Vec<Ticket>>),
+    Call(Call),
     Whole(Vec<Request>, Option<Rest>, oneshot::Sender<Result<(), Refusal>>),
-    Inspect(Box<dyn FnOnce(&mut Wallet) -> Word + Send>),
+    Inspect(Look),
     Read(oneshot::Sender<()>),
     Tick,
     Stop,
 }
 
-pub struct Ticket {
-    pub reply: Reply,
-    /// If the reply is that it is pending: the one that follows.
-    pub decided: Option<oneshot::Receiver<Reply>>,
-}
-
 /// Each call gives None once the core has stopped.
 #[derive(Clone)]
 pub struct Handle {
-    messages: mpsc::Sender<Message>,
+    messages: Senders<Message>,
     pub members: Members,
+    /// Rung when the wallet finds that it cannot pay.
+    pub barred: Arc<Notify>,
 }
 
 impl Handle {
@@ -71,13 +85,33 @@ impl Handle {
     }
 
     pub async fn tell_all(&self, events: Vec<Event>) {
-        let _ = self.messages.send(Message::Events(events)).await;
+        let _ = self.messages.prompt.send(Message::Events(events)).await;
     }
 
     pub async fn request(&self, requests: Vec<Request>) -> Option<Vec<Ticket>> {
-        let (reply, replied) = oneshot::channel();
-        let requests = requests.into_iter().map(Keyed::from).collect();
-        self.messages.send(Message::Requests(requests, reply)).await.ok()?;
+        self.request_within(requests, None, None).await?.into_iter().collect()
+    }
+
+    /// A new id that the allowance does not cover gets no ticket, and is not taken. The others pass
+    /// anyway, or a batch that is sent again would never get past its first ones.
+    ///
+    /// With a `deadline`, it returns only then, or once every ticket has its last reply.
+    pub async fn request_within(
+        &self,
+        requests: Vec<Request>,
+        allowance: Option<Allowance>,
+        deadline: Option<tokio::time::Instant>,
+    ) -> Option<Vec<Option<Ticket>>> {
+        // Only callers' orders have an allowance.
+        let line = if allowance.is_some() { &self.messages.orders } else { &self.messages.prompt };
+        let alarm = deadline.map(|deadline| {
+            let (alarm, waking) = oneshot::channel();
+            (alarm.into(), timeout_at(deadline, waking))
+        });
+        let (alarm, waking) = alarm.unzip();
+        let (call, replied) = Call::new(requests, allowance, alarm);
+        line.send(Message::Call(call)).await.ok()?;
+        OptionFuture::from(waking).await;
         replied.await.ok()
     }
 
@@ -88,14 +122,14 @@ impl Handle {
         rest: Option<Rest>,
     ) -> Option<Result<(), Refusal>> {
         let (reply, replied) = oneshot::channel();
-        self.messages.send(Message::Whole(requests, rest, reply)).await.ok()?;
+        self.messages.prompt.send(Message::Whole(requests, rest, reply)).await.ok()?;
         replied.await.ok()
     }
 
     /// Returns once the wallet has read all that its book had at the call.
     pub async fn read_book(&self) -> Option<()> {
         let (reply, replied) = oneshot::channel();
-        self.messages.send(Message::Read(reply)).await.ok()?;
+        self.messages.prompt.send(Message::Read(reply)).await.ok()?;
         replied.await.ok()
     }
 
@@ -104,8 +138,20 @@ impl Handle {
         look: impl FnOnce(&mut Wallet) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, replied) = oneshot::channel();
-        let look = Box::new(|wallet: &mut Wallet| word(reply, look(wallet)));
-        self.messages.send(Message::Inspect(look)).await.ok()?;
+        let look =
+            |it: &mut Wallet, done: &mut Batch| done.orders.words.push(word(reply, look(it)));
+        self.messages.prompt.send(Message::Inspect(Box::new(look))).await.ok()?;
+        replied.await.ok()
+    }
+
+    /// The same for what knows of no order, and so need not wait for a sync.
+    pub async fn inspect_book<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Reader<Store>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, replied) = oneshot::channel();
+        let look = |it: &mut Wallet, done: &mut Batch| done.of_book.push(word(reply, look(it)));
+        self.messages.prompt.send(Message::Inspect(Box::new(look))).await.ok()?;
         replied.await.ok()
     }
 }
@@ -119,11 +165,13 @@ pub struct Core {
     archives: Vec<Archived>,
     seal: Option<Seal>,
     keeper: Keeper,
+    pub(crate) waits: Arc<Mutex<Waits>>,
 }
 
 /// What the engine's thread owns.
 struct Running {
     wallet: Wallet,
+    waiting: Waiting,
     /// The callers of whole batches, by ticket, and how many there have been.
     batches: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
     tickets: u64,
@@ -135,14 +183,16 @@ struct Outlets {
     transfers: mpsc::UnboundedSender<Vec<Unsigned>>,
     questions: mpsc::UnboundedSender<Question>,
     caught: watch::Sender<Option<Caught>>,
+    barred: Arc<Notify>,
 }
 
 impl Core {
     pub fn new(config: Config, contents: Contents, keeper: Keeper) -> Result<Self> {
         let Contents { cache, seal, tasks, archives, .. } = contents;
-        let (wallet, (batches, tickets, readers)) =
+        let (wallet, (waiting, batches, tickets, readers, waits)) =
             (Engine::new(config, cache, tasks)?, Default::default());
-        Ok(Self { engine: Running { wallet, batches, tickets, readers }, archives, seal, keeper })
+        let engine = Running { wallet, waiting, batches, tickets, readers };
+        Ok(Self { engine, archives, seal, keeper, waits })
     }
 
     pub fn wallet(&mut self) -> &mut Wallet {
@@ -156,16 +206,23 @@ impl Core {
         verifier: Arc<Verifier>,
         work: impl AsyncFnOnce(Handle) -> Result<T>,
     ) -> Result<T> {
-        let (messages, inbox) = mpsc::channel(QUEUED_MESSAGES);
+        let (messages, inbox) = inbox::channel(ORDER_GAP);
         let (transfers, to_send) = mpsc::unbounded_channel();
         let (questions, to_ask) = mpsc::unbounded_channel();
         let (state, watched) = watch::channel(LinkState::default());
-        let handle = Handle { messages, members: Members::new(remotes, verifier, watched) };
-        let outlets = Outlets { transfers, questions, caught: handle.members.caught.clone() };
+        let (members, barred) =
+            (Members::new(remotes, verifier, watched), Arc::<Notify>::default());
+        let outlets = Outlets {
+            transfers,
+            questions,
+            caught: members.caught.clone(),
+            barred: barred.clone(),
+        };
+        let handle = Handle { messages, members, barred };
         let archives = std::mem::take(&mut self.archives);
         let mut thread = spawn_blocking(move || self.work(inbox, outlets));
         let ticking = async {
-            while handle.messages.send(Message::Tick).await.is_ok() {
+            while handle.messages.prompt.send(Message::Tick).await.is_ok() {
                 sleep(TICK).await;
             }
         };
@@ -181,7 +238,7 @@ impl Core {
         let stopping = async {
             // First, or the link would blame its member for the engine's end.
             tasks.shutdown().await;
-            let _ = handle.messages.send(Message::Stop).await;
+            let _ = handle.messages.prompt.send(Message::Stop).await;
             (&mut thread).await?
         };
         let stopped = timeout(STOP_PATIENCE, stopping).await.unwrap_or(Ok(()));
@@ -189,21 +246,24 @@ impl Core {
         outcome.context("the wallet stopped")?
     }
 
-    fn work(self, inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
-        let (Self { engine, seal, keeper, .. }, is_full) = (self, &AtomicBool::new(false));
-        let store = engine.wallet.cache().rows().clone();
+    fn work(self, inbox: Inbox<Message>, outlets: Outlets) -> Result<()> {
+        let (Self { engine, seal, keeper, waits, .. }, is_full) = (self, &AtomicBool::new(false));
+        let store = &engine.wallet.cache().rows().clone();
         store.defer();
         let (to_cache, for_cache) = sync_channel(BATCHES_BEFORE_CACHE);
         let (to_orders, for_orders) = sync_channel(BATCHES_BEFORE_ORDERS);
+        let behind = &AtomicU64::new(0);
+        let writers = Writers::new(to_cache, to_orders.clone(), outlets.questions.clone(), behind);
         let named = |name: &str| std::thread::Builder::new().name(name.into());
         std::thread::scope(|scope| {
             let threads = [
-                named("engine").spawn_scoped(scope, || engine.run(inbox, to_cache, is_full))?,
+                named("engine").spawn_scoped(scope, || engine.run(inbox, writers, is_full))?,
                 named("cache").spawn_scoped(scope, || {
-                    writers::write_cache(store, seal, for_cache, to_orders)
+                    writers::write_cache((store, seal), (for_cache, behind), to_orders, &waits)
                 })?,
                 named("orders").spawn_scoped(scope, || {
-                    writers::write_orders(keeper, for_orders, is_full, outlets)
+                    let write_through = |count| store.write_through(count);
+                    writers::write_orders((write_through, keeper), for_orders, is_full, outlets)
                 })?,
             ];
             threads.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
@@ -215,26 +275,22 @@ impl Running {
     /// It also ends if a writer has failed, which then has the error.
     fn run(
         mut self,
-        mut inbox: mpsc::Receiver<Message>,
-        writers: SyncSender<ForCache>,
+        mut inbox: Inbox<Message>,
+        mut writers: Writers,
         is_full: &AtomicBool,
     ) -> Result<()> {
         let (began, mut batch) = (Instant::now(), Vec::new());
-        while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
+        let (mut calls, mut has_work, mut logged) =
+            (Calls::default(), false, self.wallet.summary().pending);
+        while inbox.take(&mut batch, !has_work) {
             let now_ms = began.elapsed().as_millis() as u64;
-            let (mut replies, mut looks) = (Vec::new(), Vec::new());
+            let (mut done, mut looks) = (Batch::default(), Vec::new());
             for message in batch.drain(..) {
                 match message {
                     Message::Events(events) => {
                         events.into_iter().try_for_each(|it| self.wallet.handle(now_ms, it))?
                     }
-                    Message::Requests(requests, caller) => {
-                        let mut each = Vec::with_capacity(requests.len());
-                        for request in requests {
-                            each.push((request.key(), self.wallet.request(request)?));
-                        }
-                        replies.push((caller, each));
-                    }
+                    Message::Call(call) => calls.add(call),
                     Message::Whole(requests, rest, caller) => {
                         self.tickets += 1;
                         self.batches.insert(self.tickets, caller);
@@ -244,37 +300,51 @@ impl Running {
                     Message::Read(caller) => {
                         self.readers.push_back((self.wallet.want_all_read(), caller))
                     }
-                    Message::Tick => {}
+                    Message::Tick => done.is_tick = true,
                     Message::Stop => {
                         self.wallet.save()?;
-                        let _ = writers.send(self.for_writers(Vec::new(), ForOrders::default()));
+                        writers.give(self.complete(Batch::default()));
                         return Ok(());
                     }
                 }
             }
-            let effects = self.wallet.poll(now_ms)?;
-            let kept = is_full.swap(false, Relaxed).then(|| self.wallet.save()).transpose()?;
-            let mut done =
-                self.for_writers(replies, ForOrders { kept, effects, words: Vec::new() });
-            done.rest.words.extend(looks.into_iter().map(|look| look(&mut self.wallet)));
-            if writers.send(done).is_err() {
+            calls.take(&mut self.wallet, &mut self.waiting, &mut done)?;
+            done.orders.effects = self.wallet.poll(now_ms)?;
+            has_work = done.orders.effects.is_cut_short || !calls.is_empty();
+            logged += done.orders.effects.tasks.len();
+            if is_full.load(Relaxed)
+                && let pending = self.wallet.summary().pending
+                && logged >= (TASKS_FOR_EACH_KEPT * pending).min(pending + MOST_ENDED_TASKS)
+            {
+                is_full.store(false, Relaxed);
+                (done.orders.kept, logged) = (Some((self.wallet.save()?, self.writes())), pending);
+            }
+            let mut done = self.complete(done);
+            looks.into_iter().for_each(|look| look(&mut self.wallet, &mut done));
+            if !writers.give(done) {
                 break;
             }
         }
         Ok(())
     }
 
-    fn for_writers(&mut self, replies: Vec<Replies>, mut rest: ForOrders) -> ForCache {
-        for (ticket, outcome) in rest.effects.batches.drain(..) {
-            rest.words.extend(self.batches.remove(&ticket).map(|it| word(it, outcome.map(drop))));
+    fn writes(&self) -> u64 {
+        self.wallet.cache().rows().writes()
+    }
+
+    fn complete(&mut self, mut done: Batch) -> Batch {
+        let ForOrders { effects, words, .. } = &mut done.orders;
+        for (ticket, outcome) in effects.batches.drain(..) {
+            words.extend(self.batches.remove(&ticket).map(|it| word(it, outcome.map(drop))));
         }
         while let Some((_, caller)) =
             self.readers.pop_front_if(|it| self.wallet.has_read_all(it.0) || it.1.is_closed())
         {
-            rest.words.push(word(caller, ()));
+            words.push(word(caller, ()));
         }
-        let (writes, sum) = (self.wallet.cache().rows().writes(), self.wallet.whole_sum());
-        ForCache { writes, sum, replies, rest }
+        done.decided = self.waiting.decide(std::mem::take(&mut effects.decided));
+        done.cache = CacheState { writes: self.writes(), sum: self.wallet.whole_sum() };
+        done
     }
 }
 
@@ -289,7 +359,10 @@ fn report(notice: Notice, outlets: &Outlets) {
             %transfer,
             "this transfer pays under an id that has another ending: a key may be stolen, and a payee paid twice"
         ),
-        Notice::Barred(bar) => error!("{}", explain_bar(bar)),
+        Notice::Barred(bar) => {
+            error!("{}", explain_bar(bar));
+            outlets.barred.notify_one();
+        }
         Notice::LongRead(account) => error!(%account, "{LONG_READ}"),
         Notice::HistoryGone { until_ms } => warn!(
             until = %Time(until_ms),
@@ -338,17 +411,18 @@ mod tests {
             );
             let core = Core::new(config, contents.unwrap(), keeper).unwrap();
 
-            let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(2), oneshot::channel());
+            let (messages, inbox) = inbox::channel(ORDER_GAP);
             let status =
                 HeadStatus { links_from: Some(1), is_saving: true, ..HeadStatus::default() };
             let action = Action::Pay(Order::new(address, Output::new(5, address)));
-            let request = Request::new("a".into(), action);
-            assert!(messages.try_send(Message::Events(vec![Event::Status(status)])).is_ok());
-            assert!(messages.try_send(Message::Requests(vec![request.into()], caller)).is_ok());
+            let (call, mut reply) = Call::new(vec![Request::new("a".into(), action)], None, None);
+            assert!(messages.prompt.try_send(Message::Events(vec![Event::Status(status)])).is_ok());
+            assert!(messages.prompt.try_send(Message::Call(call)).is_ok());
             drop(messages);
             let ((transfers, _sent), (questions, mut asked)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            let outlets = Outlets { transfers, questions, caught: Default::default() };
+            let (caught, barred) = Default::default();
+            let outlets = Outlets { transfers, questions, caught, barred };
             let has_run = core.work(inbox, outlets).is_ok();
             assert_eq!(
                 [has_run, asked.try_recv().is_ok(), reply.try_recv().is_ok()],

@@ -1,20 +1,21 @@
-//! What a journal keeps of earlier heads outside its cache, which can be lost.
+//! What a journal keeps of earlier heads outside its cache, which can be lost. Releases up to 0.9.0
+//! brought accounts over from one head into the next, and what they told callers there must stay.
+
+mod moves;
+mod origin;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::{Cache, Signer};
-use headwater_format::{Address, PublicKey};
+use headwater_format::Address;
 
-use crate::readers::Backlog;
-use crate::{Debt, Setup, Store, Time, doubled, moving};
+use crate::{Setup, Store, Time, doubled};
+pub use origin::{forget_ids, lacks_ids_of};
 
 const FILE: &str = "earlier-heads";
-
-pub(crate) type Version = (u64, i64, i64, u64);
 
 /// It is empty in a journal that follows no head, or that only release 0.8.0 has had.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -23,30 +24,25 @@ pub struct EarlierHeads {
     /// Addresses that were former before this head. Whoever uses one here is a thief.
     pub(crate) formers: Vec<Address>,
     /// The accounts that the file had then. They are older than this head.
-    pub(crate) accounts: Vec<Address>,
-    /// The former addresses that the file had then.
-    pub(crate) listed_formers: Vec<Address>,
-    pub due: Vec<Due>,
+    accounts: Vec<Address>,
+    _listed_formers: Vec<Address>,
+    /// Empty once the move is known to have finished.
+    due: Vec<moves::Due>,
     /// The accounts whose keys a move has checked, each with the first snapshot of its feed.
-    pub(crate) checked: BTreeMap<Address, u64>,
+    checked: BTreeMap<Address, u64>,
     /// Those whose checks have failed, or are out of date. Only `checked` opens their feeds.
-    pub(crate) held: BTreeSet<Address>,
+    held: BTreeSet<Address>,
     /// A mark of the move that made the journal is final on the main ledger.
-    pub(crate) is_marked: bool,
-    pub(crate) backlog: Backlog,
-}
-
-/// What the move that made the journal was to bring for one account. It may have stopped at any point.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Due {
-    pub account: Address,
-    pub key: Option<PublicKey>,
-    pub debt: Debt,
-    /// What earlier moves never began to bring, and the firm may since have paid in by hand.
-    pub undecided: Vec<Debt>,
+    is_marked: bool,
+    _readers: (Vec<Address>, BTreeSet<String>, BTreeMap<Address, BTreeSet<u32>>),
 }
 
 impl EarlierHeads {
+    /// For a new journal, whose book shows that these accounts may be older than its head.
+    pub(crate) fn of_accounts(accounts: impl Iterator<Item = Address>) -> Self {
+        Self { accounts: accounts.collect(), ..Self::default() }
+    }
+
     pub fn read(journal: &Path) -> Result<Self> {
         let read = doubled::read_if_there(&journal.join(FILE));
         Ok(read.context("restore this file, or make the journal again")?.unwrap_or_default())
@@ -56,28 +52,10 @@ impl EarlierHeads {
         doubled::write(&journal.join(FILE), self)
     }
 
-    pub(crate) fn hold_feed(&mut self, account: Address) {
-        self.checked.remove(&account);
-        self.held.insert(account);
-    }
-
-    /// Changes with every write.
-    pub(crate) fn version(journal: &Path) -> Option<Version> {
-        let file = journal.join(FILE).metadata().ok()?;
-        Some((file.ino(), file.ctime(), file.ctime_nsec(), file.len()))
-    }
-
-    /// An account that has joined the file since may have income in the head before that nobody has read.
-    pub(crate) fn note_if_late(&mut self, signer: &Signer, is_new: bool) {
-        let was_there = |it: &Address| {
-            self.accounts.contains(it) || self.due.iter().any(|due| due.account == *it)
-        };
-        if !(is_new
-            || self.accounts.is_empty()
-            || signer.formers.iter().chain([&signer.address]).any(was_there))
-        {
-            self.backlog.add_late(signer.address);
-        }
+    /// The first snapshot of the account's feed. Before it, a replaced key may have taken back what it
+    /// paid in. None if no move has looked for that.
+    pub(crate) fn feed_start(&self, account: Address) -> Option<u64> {
+        self.checked.get(&account).copied().or((!self.held.contains(&account)).then_some(0))
     }
 
     /// A `since` names no head. If it is an earlier one's, a member could hide payments up to it here.
@@ -101,7 +79,8 @@ impl Setup {
         cache: &mut Cache<Store>,
     ) -> Result<EarlierHeads> {
         let mut known = EarlierHeads::read(&self.journal)?;
-        let (heads, past) = (moving::heads_before(&self.journal)?, cache.past()?);
+        self.close_move(&mut known)?;
+        let (heads, past) = (origin::heads_before(&self.journal)?, cache.past()?);
         if !known.accounts.is_empty() || (heads.is_empty() && past.heads.is_empty()) {
             return Ok(known);
         }
@@ -113,7 +92,7 @@ impl Setup {
             )?;
             let time_ms = settlement.and_then(|it| it.time_ms).unwrap_or(Time::now().0);
             known.settled_ms = known.settled_ms.max(time_ms);
-            moving::forget_ids(&self.journal, &[])?;
+            forget_ids(&self.journal, &[])?;
         }
         known.accounts = self.addresses().into_values().collect();
         known.formers = past.earlier_formers;
@@ -121,5 +100,29 @@ impl Setup {
         known.write(&self.journal)?;
         cache.note_earlier_settlement(known.settled_ms)?;
         Ok(known)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_since_counts_only_for_an_address_that_cannot_be_older_than_the_head() {
+        let [moved, added] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let kept = |earlier: &EarlierHeads, address, formers: &[Address], is_new| {
+            let mut signer = Signer::new(SecretKey::generate(), address);
+            (signer.formers, signer.since, signer.former_since) = (formers.into(), 7, 5);
+            earlier.drop_old_since(&mut signer, is_new);
+            (signer.since, signer.former_since)
+        };
+        let earlier = EarlierHeads::of_accounts([moved].into_iter());
+        assert_eq!(kept(&EarlierHeads::default(), added, &[moved], false), (7, 5));
+        assert_eq!(kept(&earlier, added, &[], true), (7, 5));
+        assert_eq!(kept(&earlier, added, &[moved], true), (7, 0));
+        assert_eq!(kept(&earlier, added, &[], false), (0, 0));
+        assert_eq!(kept(&earlier, moved, &[], true), (0, 0));
     }
 }

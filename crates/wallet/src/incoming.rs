@@ -16,7 +16,6 @@ use headwater_store::{Cursor, Lens, Party};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Node;
-use crate::arrival::FeedStart;
 use crate::cursors::{Asked, beyond_the_end};
 use crate::questions::api_error;
 use crate::report::explain_bar;
@@ -45,7 +44,8 @@ pub struct Account {
     pub sealing: Sealing,
     former_since: u64,
     pub formers: Vec<Address>,
-    start: FeedStart,
+    /// Its feed's first snapshot. None until the operator has given that.
+    start: Option<u64>,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
     tally: tokio::sync::Mutex<surplus::Tally>,
@@ -55,7 +55,7 @@ impl Account {
     pub fn new(
         &Signer { address, ref formers, since, former_since, ref key, .. }: &Signer,
         head: HeadId,
-        start: FeedStart,
+        start: Option<u64>,
     ) -> Self {
         Self {
             address,
@@ -72,6 +72,16 @@ impl Account {
             tally: Default::default(),
         }
     }
+}
+
+/// For an account that an older release has brought into this head, and has not checked.
+fn ask_for_start(head: HeadId) -> String {
+    let all = crate::cursors::write_incoming(Cursor::start_of(1), head);
+    format!(
+        "the account's replaced key may have spent in this head. If its statement shows only your own \
+         spends, put `feed_from = \"{all}\"` into its table. If not, begin that value with the \
+         snapshot after the thief's last spend"
+    )
 }
 
 /// Which of an account's money a feed has.
@@ -130,11 +140,14 @@ impl<'a> Feed<'a> {
     ) -> Result<Self> {
         let account = service.accounts.get(name).context("no such account")?;
         let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
-        let (party, first_snapshot) = (part.of(address), account.start.get()?);
+        let (party, first_snapshot) = (
+            part.of(address),
+            account.start.with_context(|| ask_for_start(service.core.members.head))?,
+        );
         let expects_no_formers =
             account.formers.is_empty() && service.core.members.verifier.has_only_links_from(1);
         let (mut ends, late_sweep, earlier_formers) = loop {
-            let look = service.core.inspect(move |it| {
+            let look = service.core.inspect_book(move |it| {
                 let formers = it.formers_of(address).into_iter();
                 let earlier =
                     Vec::from_iter(formers.filter(|former| it.is_earlier_former(*former)));
@@ -196,27 +209,15 @@ impl<'a> Feed<'a> {
         self.sealing.close(format!("{plain}{}", self.asked()), &hidden)
     }
 
-    /// With whether the reader now asks for this feed from its very beginning. One that names a place
-    /// chooses to skip what came before it, but a cursor of another feed shows no such choice for this one.
-    pub fn places_in(&self, cursor: &str, is_behind: bool) -> Result<(Places, bool), ApiError> {
+    pub fn places_in(&self, cursor: &str) -> Result<Places, ApiError> {
         let (plain, has_had_all) = self.asked().take_off(sealed::split(cursor).0)?;
         let mut places = Places::read(plain, self.service.core.members.head)?;
         let opened = self.sealing.open(cursor, places.all_mut());
         opened.map_err(|error| error.resuming_from(self.cursor(&places)))?;
-        let is_first = |place| place <= Cursor::start_of(1);
         if !has_had_all && places.furthest() > places.start() {
-            return Err(match is_behind && is_first(places.start()) {
-                // That gets the error for what it lacks of the head before.
-                true => Asked::read_again(0),
-                false => Asked::read_again(self.cursor(&Places::new(places.start(), []))),
-            });
+            return Err(Asked::read_again(self.cursor(&Places::new(places.start(), []))));
         }
-        let own = self.sources.iter().map(|it| it.0).chain(self.left_out.iter().copied());
-        let wants_all = match !has_had_all || places.has_only_others_than(own) {
-            true => is_first(places.start()),
-            false => !places.is_marked && is_first(places.furthest()),
-        };
-        Ok((places, wants_all))
+        Ok(places)
     }
 
     /// Call it before the first `read`.

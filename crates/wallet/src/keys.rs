@@ -10,7 +10,7 @@ use headwater_book::Bar;
 use headwater_files::Found;
 use headwater_format::Address;
 use headwater_http::retry::Retry;
-use tokio::time::sleep;
+use tokio::time::timeout;
 use tracing::info;
 
 use crate::config::read_key_of;
@@ -57,7 +57,7 @@ pub fn remember(
 pub async fn follow_changes(service: &ServiceState, config: &Path) -> Option<()> {
     let mut reading = Retry::new("the new key's file", INTERVAL);
     loop {
-        sleep(INTERVAL).await;
+        _ = timeout(INTERVAL, service.core.barred.notified()).await;
         for (name, address) in service.accounts.iter().map(|(name, it)| (name, it.address)) {
             let look = service.core.inspect(move |it| (it.bar_of(address), it.record(address)));
             let (Some(Bar::Key(barred)), Some(record)) = look.await? else { continue };

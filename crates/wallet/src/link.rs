@@ -13,8 +13,9 @@ use futures_util::{FutureExt, StreamExt, stream};
 use headwater_book::{Event, HeadStatus, Standing, Unsigned};
 use headwater_client::api::{Condition, ServerFrame, Status};
 use headwater_client::{Client, StreamSender};
-use headwater_format::{Answer, Refusal, TransferId};
+use headwater_format::{Answer, Refusal, Stop, TransferId};
 use headwater_http::retry::Backoff;
+use headwater_inquiry::Shown;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -26,7 +27,7 @@ use crate::report::NEEDS_LEDGER;
 use crate::verifier::Lie;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// A member that is not saving is kept this long if there are others.
 const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// One that says it is saving is kept this long while no work ends.
@@ -157,7 +158,7 @@ async fn use_member(
     let is_saving = || state.borrow().condition == Some(Condition::Saving);
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
-        let (mut sender, mut receiver) = node.stream().await?;
+        let (mut sender, mut receiver) = node.stream_with_proofs().await?;
         // The engine sends all that is still open again.
         while outgoing.try_recv().is_ok() {}
         core.tell(Event::Connected).await;
@@ -180,7 +181,8 @@ async fn use_member(
                             "the head is saving, but not through this connection"
                         );
                         complaint.clear();
-                        sent.take_saved(&mut answers).into_iter().try_for_each(|it| claims.send(it))?;
+                        let shown = core.members.verifier.shown_by(client, receiver.take_proof());
+                        sent.take_unproven(&mut answers, &shown).into_iter().try_for_each(|it| claims.send(it))?;
                         if let Some(wait) = receiver.retry_after() {
                             let refusals = answers.extract_if(.., |it| matches!(it.1, Answer::Refused(_)));
                             let refusals: Vec<_> = refusals.collect();
@@ -199,8 +201,14 @@ async fn use_member(
     let watching = async {
         loop {
             let status = core.members.status_at(node).await?;
-            let condition = condition_for_payers(&status);
-            let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
+            let (verifier, stop) = (&core.members.verifier, follow_stays(core).await?);
+            let condition = match stop {
+                Some(_) if verifier.settled().is_some() => Condition::PaidOut,
+                Some(_) => Condition::Stalled,
+                None => condition_for_payers(&status),
+            };
+            let is_sound =
+                stop.is_some() || matches!(condition, Condition::Saving | Condition::Settled);
             let may_stay = is_sound || !has_others() || began.elapsed() < SHORTEST_TURN;
             ensure!(may_stay, "its condition is {condition:?}");
             if is_sound {
@@ -214,17 +222,18 @@ async fn use_member(
                 ledger_height: status.ledger.as_ref().map(|it| it.height),
                 complaint: None,
             });
-            let (verifier, is_said) = (&core.members.verifier, condition == Condition::Settled);
+            let is_said = condition == Condition::Settled;
             let is_settled = is_said && verifier.has_settled(client).await?;
-            let needs_ledger = is_said && !is_settled && !verifier.has_ledger();
+            let needs_ledger = condition.has_ended() && !is_settled && !verifier.has_ledger();
+            ensure!(!needs_ledger || began.elapsed() < SHORTEST_TURN, NEEDS_LEDGER);
             if is_said && !is_settled && began.elapsed() >= SHORTEST_TURN {
-                ensure!(!needs_ledger, NEEDS_LEDGER);
                 bail!("it says that the head has settled, and the main ledger does not");
             }
             let status = HeadStatus {
                 settled: verifier.settled(),
                 settled_ms: verifier.settled_ms(),
                 needs_ledger,
+                stop,
                 links_from: verifier.links_from(client).await,
                 is_saving: condition == Condition::Saving,
                 height: status.next_height(),
@@ -251,6 +260,17 @@ async fn use_member(
         ended = expect_progress(core, has_others) => ended,
         ended = sent.expect_answers(is_saving) => ended,
     }
+}
+
+/// The engine knows the book's owner, and the verifier what the main ledger says of that.
+async fn follow_stays(core: &Handle) -> Result<Option<Stop>> {
+    let (verifier, manifest) = (&core.members.verifier, core.members.verifier.manifest());
+    let book = core.inspect(move |wallet| {
+        wallet.follow_stays(&manifest);
+        wallet.book_owner()
+    });
+    book.await.context("stopping")?.into_iter().for_each(|it| verifier.go_by(it));
+    Ok(verifier.stop())
 }
 
 async fn sign_and_send(
@@ -308,22 +328,24 @@ impl Sent {
         }
     }
 
-    /// Leaves no `saved` among the answers. After any other, the engine sends again or gives up.
-    fn take_saved(&self, answers: &mut Vec<(u64, Answer)>) -> Vec<Claim> {
+    /// Leaves no `saved` among the answers but those that are `shown`. After any other answer, the
+    /// engine sends again or gives up.
+    fn take_unproven(&self, answers: &mut Vec<(u64, Answer)>, shown: &Shown) -> Vec<Claim> {
         let mut sent = self.open.lock().expect("nothing panics under the lock");
         self.frames.fetch_add(1, Relaxed);
         let mut claims = Vec::new();
         answers.retain(|&(tag, answer)| {
             let id = if answer == Answer::Pending { None } else { sent.remove(&tag) };
             let Answer::Saved { snapshot } = answer else { return true };
-            claims.extend(id.map(|id| Claim { tag, id, snapshot }));
-            false
+            let is_shown = id.is_some_and(|id| shown.has(snapshot, id));
+            claims.extend(id.filter(|_| !is_shown).map(|id| Claim { tag, id, snapshot }));
+            is_shown
         });
         claims
     }
 }
 
-/// One proof covers all the claims that came during the last.
+/// For answers that came with no proof. One covers all the claims that came during the last.
 async fn prove_saved(
     core: &Handle,
     index: usize,

@@ -43,7 +43,6 @@ struct Status {
     role: String,
     #[serde(default)]
     instance: String,
-    journal_id: Option<String>,
     #[serde(default)]
     term: u64,
     book: Option<Address>,
@@ -123,8 +122,6 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
         let (own, is_settled) = service.core.inspect(|it| (it.summary(), it.is_settled())).await?;
         let condition = service.core.members.link.borrow().condition;
         if let Ok(status) = &status {
-            let noted = note_partner(service, status).await;
-            noted.inspect_err(|why| error!("{why:#}")).ok()?;
             partners_term = status.term;
             partners_book = if status.role == "paying" { status.book } else { partners_book };
             if status.has_turn() && !has_turn {
@@ -186,11 +183,6 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
             }
         }
     }
-}
-
-async fn note_partner(service: &ServiceState, Status { journal_id, .. }: &Status) -> Result<()> {
-    service.readers.note_partner(journal_id.as_deref()).await?;
-    service.plain_cursors.note_partner(journal_id.is_none(), &service.core.members).await
 }
 
 /// So that a take-over posts little again.
@@ -294,7 +286,6 @@ mod tests {
             head: HeadId([1; 32]),
             role: "paying".into(),
             instance: String::new(),
-            journal_id: None,
             term: 0,
             book: None,
             condition: Some(Condition::Saving),

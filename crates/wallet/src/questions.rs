@@ -196,7 +196,7 @@ pub async fn answer_all(
         for group in groups.take(listing.len()) {
             let core = asker.core.clone();
             listing.spawn(async move {
-                let (events, left) = until_answered(|| group.ask(&core.members)).await;
+                let (events, left) = until_answered(&core, || group.ask(&core.members)).await;
                 core.tell_all(events).await;
                 left
             });
@@ -215,16 +215,25 @@ async fn insist(asker: Arc<Asker>, question: Question) {
             let (asker, question) = (asker.clone(), question.clone());
             async move { spawn_blocking(move || answer_from(&asker.archives, head, question)).await? }
         };
-        return core.tell(until_answered(read).await).await;
+        return core.tell(until_answered(core, read).await).await;
     }
-    core.tell(until_answered(|| answer(&core.members, ahead, &question)).await).await
+    core.tell(until_answered(core, || answer(&core.members, ahead, &question)).await).await
 }
 
-async fn until_answered<T, Asking: Future<Output = Result<T>>>(ask: impl Fn() -> Asking) -> T {
-    let mut retry = Retry::new("history", LONGEST_PAUSE);
+async fn until_answered<T, Asking: Future<Output = Result<T>>>(
+    core: &Handle,
+    ask: impl Fn() -> Asking,
+) -> T {
+    let (mut retry, mut link) = (Retry::new("history", LONGEST_PAUSE), core.members.link.clone());
     loop {
-        if let Some(answer) = retry.check(ask().await).await {
+        if let Some(answer) = retry.note(ask().await) {
             return answer;
+        }
+        // Orders wait for these answers, so a member that is back is asked at once.
+        let is_away = link.borrow().member.is_none();
+        tokio::select! {
+            () = retry.wait() => {}
+            Ok(_) = link.wait_for(|it| it.member.is_some()), if is_away => {}
         }
     }
 }

@@ -45,7 +45,7 @@ fn a_read_error_in_the_journal_fails_the_start() {
     for file in ["archives", "webhook.json"] {
         let folder = tempfile::tempdir().unwrap();
         let journal = folder.path();
-        Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| vec![])?)).unwrap();
+        Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD)?)).unwrap();
         let starts = || {
             Journal::open(journal, HEAD, &[]).is_ok()
                 && Delivered::read(journal, &mut vec![]).is_ok()
@@ -89,7 +89,7 @@ fn an_older_releases_part_that_gives_errors_is_not_passed_over() {
     for part in ["released-cache", "old-cache"] {
         let folder = tempfile::tempdir().unwrap();
         let journal = folder.path();
-        Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| vec![])?)).unwrap();
+        Journal::create(journal, HEAD, |_, cache| Ok(cache.begin(HEAD)?)).unwrap();
         make_unreadable(&journal.join(part));
         assert!(Journal::open(journal, HEAD, &[]).is_err(), "{part}");
     }

@@ -208,6 +208,10 @@ pub(crate) fn describe(state: &State) -> (&'static str, Option<&'static str>, St
             Some("other_terms"),
             &"that offer has another price or other terms than the order names",
         ),
+        State::Ended { ending: Ending::Unpaid(Unpaid::PayeeLeft), .. } => failed(
+            Some("payee_left"),
+            &"a stay has left its payee out of the head, so pay it with a withdrawal",
+        ),
         State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. } => {
             failed(Some("head_settled"), &"the head in which it was ordered has settled")
         }
@@ -230,7 +234,7 @@ pub fn explain_delay(delay: Delay) -> String {
         Delay::Barred(bar) => return explain_bar(bar),
         Delay::Ledger => NEEDS_LEDGER,
         Delay::LongRead => LONG_READ,
-        Delay::NextHead => "it came after this head had settled: send it to the wallet of the next head, with its `created_at`",
+        Delay::NextHead => "it may have come after this head's settlement was final: send it to the wallet of the next head, with its `created_at`",
         Delay::Stall => return format!("it waits because {NOT_SAVING}"),
         Delay::Clock => "it waits until the head's clock has reached its `created_at`, or the latest of its whole batch",
         Delay::Entries => "it waits for its turn, or for a list of what its account has",
@@ -270,6 +274,7 @@ pub(crate) fn explain_bar(bar: Bar) -> String {
             "{from} was swept to one of these accounts, and may have paid its ids: list it as `former` \
              (--former). If it is a stranger's, list {sweep} under `disowned` (--disowned)"
         ),
+        Bar::GoneOn => crate::gone_on::NOT_GIVEN.into(),
         Bar::Served(account, Some(memo)) => format!(
             "{}. If {memo} is a thief's transfer, add --disowned with it",
             explain_bar(Bar::Served(account, None))
@@ -338,6 +343,9 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             not_ready("this wallet stands by while its partner pays: send it to that one")
         }
         Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
+        Refusal::Settling => not_ready(
+            "the head is settling, and the wallet takes no new id: send it again once that is final, and a member answers",
+        ),
         Refusal::Settled => not_ready(
             "this head has settled, and has not paid this id: send it to the wallet of the next head, with its `created_at`",
         ),
@@ -350,6 +358,16 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
                  to find out. If this account replaces that one, add --former {account}"
             );
             (ErrorCode::Conflict, message)
+        }
+        Refusal::Rivals { payments } => {
+            let paid = payments.iter().map(|it| format!(" {it} has paid under it."));
+            let message = format!(
+                "{id} has ended, and this wallet cannot tell your ending from a thief's.{} Keep any \
+                 final status that you have, and do not pay again. Ask the wallet that had the order, \
+                 or have the operator list the thief's link under `disowned`, or your address as `former`",
+                String::from_iter(paid)
+            );
+            (ErrorCode::Pruned, message)
         }
         Refusal::TooLittle { has } => (
             ErrorCode::InsufficientFunds,

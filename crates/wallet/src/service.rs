@@ -6,25 +6,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use headwater_book::{Config, Effects, Role, Signer, Task};
+use headwater_book::{Config, Effects, Event, PayoutNews, Role, Signer, Task};
 use headwater_http::{Server, on_hangup};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::error;
 
-use crate::arrival::FeedStart;
 use crate::config::Remotes;
 use crate::core::Core;
 use crate::incoming::Account;
-use crate::plain_cursors::PlainCursors;
-use crate::readers::{Backlog, Facts, Readers};
 use crate::routes::{room, router};
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::turns::Turns;
-use crate::waits::Waits;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{Journal, Setup, Time, Verifier, callers, keys, last_keys, learnt, partner};
+use crate::{Journal, Setup, Verifier, callers, keys, learnt, partner, records};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -39,19 +34,15 @@ pub struct Service {
     damage: Vec<String>,
     delivered: Delivered,
     sub_accounts: SubAccounts,
-    readers: Readers,
-    backlog: Backlog,
-    has_old_ids: bool,
-    waits: Arc<Mutex<Waits>>,
 }
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let (by_name, listed) = (setup.addresses(), setup.listed());
+        setup.require_finished_move().await?;
         let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
-        setup.require_mark().await?;
-        setup.hold_feeds_of_new_keys()?;
-        let mut earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
+        setup.require_binding()?;
+        let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
             path,
             journal: folder,
@@ -65,18 +56,14 @@ impl Service {
             feed_starts,
             remotes,
         } = setup;
-        let mut has_old_ids = false;
         for (name, signer) in &mut signers {
             let is_new = new_accounts.contains(name);
             // Its cache may just have been set aside.
-            let lacks_ids = crate::moving::lacks_ids_of(&folder, signer)?;
-            signer.lacks_old_ids = !is_new && lacks_ids;
-            has_old_ids |= earlier.settled_ms > 0 && !lacks_ids;
+            signer.lacks_old_ids = !is_new && crate::earlier_heads::lacks_ids_of(&folder, signer)?;
             earlier.drop_old_since(signer, is_new);
-            earlier.note_if_late(signer, is_new);
         }
         let account = |(name, signer): (&String, &Signer)| {
-            let start = FeedStart::new(&folder, signer.address, feed_starts.get(name).copied());
+            let start = feed_starts.get(name).copied().or(earlier.feed_start(signer.address));
             (name.clone(), Account::new(signer, head, start))
         };
         let accounts = signers.iter().map(account).collect();
@@ -95,20 +82,15 @@ impl Service {
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
         let mut formers = signers.values().flat_map(|signer| &signer.formers);
         formers.try_for_each(|former| sub_accounts.drop_all_tokens(*former))?;
-        let readers = Readers::open(&folder, role == Role::Standby)?;
-        let webhook = remotes.borrow().webhook.clone();
-        if let Some(webhook) = webhook {
-            readers.note_webhook(&webhook.receiver()).await?;
-        }
         keys::remember(&folder, &by_name, &mut damage)?;
         if let Some(why) = learnt::recall(&folder, &verifier)? {
             damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
         }
+        if let Some(why) = records::recall(&folder, &verifier)? {
+            damage.push(format!("its accounts' records are lost, and are proven again ({why:#})"));
+        }
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
-        let waits = Arc::<Mutex<Waits>>::default();
-        let counted = waits.clone();
         let keeper = Box::new(move |kept: Option<&[Task]>, effects: &Effects| {
-            counted.lock().add_ended(&effects.ended_arrivals_ms, Time::now());
             kept.into_iter().try_for_each(|it| journal.keep_only(it))?;
             journal.append(&effects.tasks).map(|()| journal.is_full())
         });
@@ -119,10 +101,8 @@ impl Service {
             contents,
             keeper,
         )?;
+        core.wallet().note_start(crate::Time::now().0);
         core.wallet().set_earlier_formers(earlier.formers);
-        for reader in Facts::of([folder.as_path()])?.in_book() {
-            core.wallet().enter_reader(reader);
-        }
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_tokens_from(&path)?;
         let access = server.access().clone();
@@ -130,10 +110,6 @@ impl Service {
         core.wallet().judge_callers_by(may_pay, role == Role::Standby);
         Ok(Self {
             path,
-            readers,
-            backlog: earlier.backlog,
-            has_old_ids,
-            waits,
             folder,
             accounts,
             named_payees,
@@ -155,7 +131,7 @@ impl Service {
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { path, accounts, named_payees, server, damage, delivered, sub_accounts, .. } =
             self;
-        let reloads = server.access().reloads();
+        let (reloads, waits) = (server.access().reloads(), self.core.waits.clone());
         let serving = async |core| {
             let service = Arc::new(ServiceState {
                 core,
@@ -166,9 +142,6 @@ impl Service {
                 damage,
                 delivered,
                 sub_accounts,
-                readers: self.readers,
-                backlog: self.backlog,
-                plain_cursors: PlainCursors::read(&self.folder)?,
                 reads: Turns::new(32),
                 hints: Turns::new(64),
                 requests: Turns::new(64),
@@ -179,7 +152,7 @@ impl Service {
                 balances: Default::default(),
                 failures: Default::default(),
                 feed_lags: Default::default(),
-                waits: self.waits,
+                waits,
             });
             let router = router(server.access(), service.clone());
             let verifier = &service.core.members.verifier;
@@ -188,22 +161,31 @@ impl Service {
             // A wallet that ran on without one of these would look healthy.
             let has_ended = |task| Err(anyhow!("the wallet cannot go on {task}: start it again"));
             tokio::select! {
-                () = server.serve(router, shutdown) => last_keys::note(&service, &self.folder).await.map(drop),
-                failed = last_keys::note_at_end(&service, &self.folder) => failed,
-                failed = crate::adopter::note(&service.core, &self.folder), if self.has_old_ids => failed,
+                () = server.serve(router, shutdown) => Ok(()),
                 () = partnering => has_ended("following its partner"),
                 () = posting => has_ended("posting to its webhook"),
                 _ = crate::lapses::take_back_all(&service) => has_ended("taking back offers"),
                 _ = keys::follow_changes(&service, &path) => has_ended("following changes of key"),
                 _ = callers::follow_reloads(reloads, &service.core) => has_ended("following its tokens"),
                 () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
-                failed = service.plain_cursors.close(&service.core.members), if service.partner().is_none() => failed,
+                _ = tell_payout_news(&service) => has_ended("following the main ledger"),
                 why = service.sub_accounts.failure() => Err(why),
                 failed = learnt::keep_saving(&self.folder, verifier) => failed,
+                never = records::keep_saving(&self.folder, &service.core.members) => match never {},
             }
         };
         self.core.run(self.remotes, self.verifier.clone(), serving).await?;
+        records::save(&self.folder, &self.verifier).await;
         learnt::save(&self.folder, &self.verifier.learnt())
+    }
+}
+
+/// No member has a part in it, so a wallet that reaches none still stops taking orders.
+async fn tell_payout_news(service: &ServiceState) -> Option<()> {
+    let mut news = PayoutNews::default();
+    loop {
+        news = service.core.members.verifier.payout_news(news).await?;
+        service.core.tell(Event::PayoutNews(news)).await;
     }
 }
 

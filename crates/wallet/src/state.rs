@@ -32,9 +32,6 @@ pub struct ServiceState {
     pub feed_lags: crate::feed_lags::FeedLags,
     pub waits: Arc<parking_lot::Mutex<crate::waits::Waits>>,
     pub failures: Arc<parking_lot::Mutex<Failures>>,
-    pub readers: crate::readers::Readers,
-    pub backlog: crate::readers::Backlog,
-    pub plain_cursors: crate::plain_cursors::PlainCursors,
     pub sub_accounts: SubAccounts,
     /// Each read takes a connection to a member, and callers may have all the other files.
     pub reads: Turns,

@@ -4,7 +4,7 @@
 //! in any order, and a lost list cannot give one customer another's address. A list can be
 //! out of date, so the book has the last word on whether a token was taken away.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -86,9 +86,36 @@ pub struct SubAccounts {
 /// An index into [`Known::accounts`], and a number.
 type Key = (u32, u32);
 
+/// One account's. There may be millions, and most have never had a token.
+#[derive(Default)]
+struct List {
+    numbers: BTreeSet<u32>,
+    changed: HashMap<u32, SubAccount>,
+}
+
+impl List {
+    fn get(&self, number: u32) -> Option<SubAccount> {
+        self.numbers.contains(&number).then(|| self.of_open(number).1)
+    }
+
+    fn of_open(&self, number: u32) -> (u32, SubAccount) {
+        (number, self.changed.get(&number).copied().unwrap_or_default())
+    }
+
+    fn all(&self) -> impl Iterator<Item = (u32, SubAccount)> {
+        self.numbers.iter().map(|number| self.of_open(*number))
+    }
+
+    /// Returns the token that it had. `sub` must be later than what it replaces.
+    fn set(&mut self, number: u32, sub: SubAccount) -> Option<Issued> {
+        self.numbers.insert(number);
+        (sub != SubAccount::default()).then(|| self.changed.insert(number, sub))??.token
+    }
+}
+
 #[derive(Default)]
 struct Known {
-    accounts: Vec<(Address, BTreeMap<u32, SubAccount>)>,
+    accounts: Vec<(Address, List)>,
     by_token: HashMap<TokenId, Key>,
     grants: HashMap<TokenId, (Arc<Grant>, TokenChange)>,
     /// All that were read or changed since the start, in that order, for the partner to follow.
@@ -156,39 +183,24 @@ fn load(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Vec<Ch
 }
 
 impl SubAccounts {
-    /// Customers keep their numbers in the journal that follows.
-    pub fn inherit(from: &Path, to: &Path, head: HeadId) -> Result<()> {
-        let mut damage = Vec::new();
-        let changes = load(from, head, &mut damage)?;
-        damage.iter().for_each(|what| tracing::warn!("the old journal was damaged: {what}"));
-        Self::read(to, head, &mut damage)?.join(changes)
-    }
-
-    /// Those that an earlier journal has.
-    pub fn opened_in(journal: &Path, head: HeadId) -> Result<Vec<Address>> {
-        let addresses =
-            |it: Change| it.subs.into_iter().map(move |(number, _)| it.account.sub_account(number));
-        Ok(load(journal, head, &mut Vec::new())?.into_iter().flat_map(addresses).collect())
-    }
-
     /// Adds to `damage` if the file is bad.
     pub fn read(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Self> {
         let (path, mut known) = (journal.join(FILE), Known::default());
         load(journal, head, damage)?.into_iter().for_each(|change| known.apply(change));
-        let all = known.accounts.iter().map(|(account, subs)| Change {
-            account: *account,
-            subs: subs.iter().map(|(number, sub)| (*number, *sub)).collect(),
-        });
+        let all = known
+            .accounts
+            .iter()
+            .map(|(account, subs)| Change { account: *account, subs: subs.all().collect() });
         let log = Log::write(&path, head, &all.collect::<Vec<_>>())?;
         Ok(Self { log: log.into(), known: known.into(), failure: watch::Sender::default() })
     }
 
     pub fn get(&self, address: Address) -> Option<SubAccount> {
-        self.known().of(address.account())?.get(&address.number).copied()
+        self.known().of(address.account())?.get(address.number)
     }
 
     pub fn count(&self, account: Address) -> usize {
-        self.known().of(account).map_or(0, BTreeMap::len)
+        self.known().of(account).map_or(0, |it| it.numbers.len())
     }
 
     pub fn numbers(&self, account: Address, first: u32, limit: usize) -> Vec<u32> {
@@ -196,9 +208,9 @@ impl SubAccounts {
         known
             .of(account)
             .into_iter()
-            .flat_map(|it| it.range(first..))
+            .flat_map(|it| it.numbers.range(first..))
             .take(limit)
-            .map(|it| *it.0)
+            .copied()
             .collect()
     }
 
@@ -218,7 +230,7 @@ impl SubAccounts {
 
     /// For an address that is a former one. No later change of a customer's token would reach these.
     pub fn drop_all_tokens(&self, account: Address) -> Result<()> {
-        let mut subs = Vec::from_iter(self.known().of(account).cloned().unwrap_or_default());
+        let mut subs = Vec::from_iter(self.known().of(account).into_iter().flat_map(List::all));
         subs.retain(|(_, sub)| sub.token.is_some());
         subs.iter_mut().for_each(|(_, sub)| sub.is_dropped = true);
         self.join(vec![Change { account, subs }])
@@ -268,7 +280,7 @@ impl SubAccounts {
         let page = &rest[..rest.len().min(MAX_AT_ONCE)];
         let change = |keys: &[Key]| {
             let (account, subs) = &known.accounts[keys[0].0 as usize];
-            Change { account: *account, subs: keys.iter().map(|it| (it.1, subs[&it.1])).collect() }
+            Change { account: *account, subs: keys.iter().map(|it| subs.of_open(it.1)).collect() }
         };
         (page.chunk_by(|a, b| a.0 == b.0).map(change).collect(), count + page.len())
     }
@@ -305,26 +317,26 @@ impl SubAccounts {
 }
 
 impl Known {
-    fn of(&self, account: Address) -> Option<&BTreeMap<u32, SubAccount>> {
+    fn of(&self, account: Address) -> Option<&List> {
         self.accounts.iter().find(|it| it.0 == account).map(|it| &it.1)
     }
 
     fn token(&self, address: Address) -> Option<(TokenChange, Scope)> {
-        let sub = self.of(address.account())?.get(&address.number).filter(|it| !it.is_dropped)?;
+        let sub = self.of(address.account())?.get(address.number).filter(|it| !it.is_dropped)?;
         let scope = if sub.token?.may_pay { Scope::Pay } else { Scope::Read };
         Some((TokenChange { address, number: sub.number }, scope))
     }
 
     fn apply(&mut self, Change { account, subs }: Change) {
         let index = self.accounts.iter().position(|it| it.0 == account).unwrap_or_else(|| {
-            self.accounts.push((account, BTreeMap::new()));
+            self.accounts.push((account, List::default()));
             self.accounts.len() - 1
         });
         let (known, id) = (&mut self.accounts[index].1, |it: Issued| TokenId::from_bytes(it.hash));
         for (number, sub) in subs {
-            if Some(&sub) > known.get(&number) {
+            if Some(sub) > known.get(number) {
                 let key = (index as u32, number);
-                known.insert(number, sub).and_then(|old| self.by_token.remove(&id(old.token?)));
+                known.set(number, sub).and_then(|old| self.by_token.remove(&id(old)));
                 self.by_token.extend(sub.token.map(|token| (id(token), key)));
                 self.changed.push(key);
             }

@@ -3,6 +3,7 @@
 mod book;
 mod commands;
 mod contact;
+mod kept;
 mod ledger_word;
 mod manifests;
 mod pace;
@@ -21,12 +22,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
 use headwater_client::Client;
-use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId, Unit,
+    Address, BadReceipt, Certificate, HeadId, Header, HeaderProof, HeldRounds, Hold, Manifest,
+    TransferId, Unit,
 };
-use headwater_inquiry::{self as inquiry, Feed, Round};
+use headwater_inquiry::{self as inquiry, Feed, Records, Round, Shown};
 pub(crate) use headwater_inquiry::{Depth, Settlement, address_of};
 pub use headwater_inquiry::{Lie, lie};
 use headwater_ledger_net::{LedgerClient, Stamp};
@@ -39,11 +40,10 @@ use crate::Node;
 use crate::incoming::first_kept;
 use crate::report::NEEDS_LEDGER;
 pub(crate) use contact::Contact;
+use kept::Kept;
 use ledger_word::LedgerWord;
 use pace::Pace;
-use recent::Recent;
 pub(crate) use sayings::feed_query;
-use scans::Scans;
 
 const SHARING_PATIENCE: Duration = Duration::from_millis(200);
 const OLD_AFTER_ROUNDS: u64 = 64;
@@ -62,21 +62,23 @@ pub struct Verifier {
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
     proving: tokio::sync::Mutex<()>,
+    /// When new rounds may next be fetched. It is held meanwhile, so all readers share that.
+    news_due: tokio::sync::Mutex<tokio::time::Instant>,
     first_seen: OnceLock<u64>,
     settled: OnceLock<Settlement>,
     /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
     links_from: AtomicU64,
     /// This process has asked for the head's first round, which could lower that.
     has_sought_links: AtomicBool,
-    recent: Recent,
-    scans: Scans,
+    kept: Mutex<Arc<Kept>>,
+    pub(crate) records: Records,
     pace: Pace,
     signposts: payees::Signposts,
 }
 
 impl Verifier {
     pub fn new(manifest: Manifest, ledger: Option<LedgerClient>, reads_all: bool) -> Self {
-        let (head, (saved, settled, recent, scans, pace)) =
+        let (head, (saved, settled, kept, records, pace)) =
             (manifest.head_id(), Default::default());
         let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
         Self {
@@ -88,12 +90,13 @@ impl Verifier {
             reads_all,
             saved,
             proving: Default::default(),
+            news_due: tokio::time::Instant::now().into(),
             first_seen: OnceLock::new(),
             settled,
             links_from: u64::MAX.into(),
             has_sought_links: false.into(),
-            recent,
-            scans,
+            kept,
+            records,
             pace,
             signposts: Default::default(),
         }
@@ -101,6 +104,14 @@ impl Verifier {
 
     pub fn head(&self) -> HeadId {
         self.head
+    }
+
+    /// What the proof that came with a member's answers shows to be saved.
+    pub(crate) fn shown_by(&self, client: &Client, proof: Option<HeldRounds>) -> Shown {
+        let proof = proof.filter(|_| self.is_confirmed_for(client));
+        let shown = proof.map(|it| Shown::by(&it, &self.manifest())).unwrap_or_default();
+        self.saved.fetch_max(shown.saved, Relaxed);
+        shown
     }
 
     /// Fails unless each transfer is saved, in the snapshot beside it.
@@ -128,16 +139,20 @@ impl Verifier {
         client: &Client,
         wanted: RangeInclusive<u64>,
     ) -> Result<Vec<Arc<Round>>> {
-        let at_hand = self.recent.run(wanted.clone());
+        let (kept, end) = (self.kept(), self.stop_snapshot().unwrap_or(u64::MAX));
+        ensure!(*wanted.start() <= end, "a stay has ended this life with snapshot {end}");
+        let has_end = *wanted.end() < u64::MAX;
+        let wanted = *wanted.start()..=end.min(*wanted.end());
+        let at_hand = kept.recent.run(wanted.clone());
         if !at_hand.is_empty() {
             return Ok(at_hand);
         }
         // Readers who are behind together share each fetch. News must wait for none.
         let is_old = wanted.start().saturating_add(OLD_AFTER_ROUNDS) < self.proven_saved();
         let _turn =
-            OptionFuture::from(is_old.then(|| self.recent.turn_to_fetch(client.url(), &wanted)))
+            OptionFuture::from(is_old.then(|| kept.recent.turn_to_fetch(client.url(), &wanted)))
                 .await;
-        let fetched = self.recent.run(wanted.clone());
+        let fetched = kept.recent.run(wanted.clone());
         if !fetched.is_empty() {
             return Ok(fetched);
         }
@@ -150,6 +165,7 @@ impl Verifier {
                 rounds = fetch_rounds(client, after, Some(count), true).await?;
             }
         }
+        rounds.retain(|it| it.header.number <= end);
         Payees::drop_needless_certificates(&mut rounds);
         let Some(last) = rounds.last() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
@@ -162,14 +178,14 @@ impl Verifier {
         let rounds = rounds.into_iter().zip(ids).zip(payees);
         let rounds = rounds.map(|((applied, ids), payees)| Round { applied, ids, payees });
         let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
-        self.recent.keep(&rounds);
-        if (rounds.len() as u64) < count {
+        kept.recent.keep(&rounds);
+        if has_end && (rounds.len() as u64) < count {
             self.pace.note(rounds.len(), began.elapsed());
         }
         rounds.truncate(count as usize);
         if is_old {
             // Accounts that are behind drift further apart than whole rounds can be kept for.
-            self.scans.note(after + 1, &rounds);
+            kept.scans.note(after + 1, &rounds);
         }
         Ok(rounds)
     }
@@ -222,7 +238,7 @@ impl Verifier {
 
     /// No member that is up to date has saved less.
     pub(crate) fn proven_saved(&self) -> u64 {
-        self.settled().unwrap_or_else(|| self.saved.load(Relaxed))
+        self.settled().or_else(|| self.stop_snapshot()).unwrap_or_else(|| self.saved.load(Relaxed))
     }
 
     /// The main ledger's tip, unless the ledger has not been heard lately.
@@ -272,7 +288,7 @@ impl Verifier {
 
     /// Fails unless holds, a later certificate or the settlement show that snapshot saved. Its own
     /// certificate is not enough: a liar may have hidden that, and a close then refunds its deposits.
-    /// The proof is that of an account's record, and `address` is any that the token may read.
+    /// The proof may be that of an account's record, and `address` is any that the token may read.
     pub async fn require_saved_through(
         &self,
         client: &Client,
@@ -282,7 +298,9 @@ impl Verifier {
         if snapshot > self.proven_saved() {
             // One proof serves all accounts' feeds, unless its member is slow.
             let _turn = tokio::time::timeout(SHARING_PATIENCE, self.proving.lock()).await;
-            if snapshot > self.proven_saved() {
+            if snapshot > self.proven_saved()
+                && self.prove_snapshot(client, snapshot).await.is_err()
+            {
                 self.record(client, address.account()).await?;
             }
         }
@@ -290,9 +308,19 @@ impl Verifier {
         Ok(())
     }
 
+    /// It needs no read barrier. But a limited token gets no such receipt, nor does an ended head prove one.
+    async fn prove_snapshot(&self, client: &Client, snapshot: u64) -> Result<()> {
+        let receipt = client.snapshot_receipt(snapshot).await?;
+        self.require_confirmed(client).await?;
+        let saved =
+            self.check_proof(client, &receipt.snapshot, |it| receipt.verify(it, None)).await??;
+        ensure!(saved.number >= snapshot, "that receipt is of an earlier snapshot");
+        self.note_receipt(client, saved.number, (&receipt.snapshot, &receipt.holds)).await
+    }
+
     /// A certificate alone may be one that a liar has hidden from the other members.
     async fn require_saved(&self, client: &Client, snapshot: u64, id: TransferId) -> Result<()> {
-        if snapshot <= self.saved.load(Relaxed) {
+        if snapshot <= self.stop_snapshot().unwrap_or_else(|| self.saved.load(Relaxed)) {
             return Ok(());
         }
         let receipt = client.receipt(id).await?;
@@ -306,17 +334,32 @@ impl Verifier {
         if saved < snapshot {
             Err(lie(format!("snapshot {snapshot} is not saved")))?;
         }
+        self.note_receipt(client, saved, (&receipt.snapshot, &receipt.holds)).await
+    }
+
+    async fn note_receipt(
+        &self,
+        client: &Client,
+        saved: u64,
+        (proof, holds): (&HeaderProof, &[Hold]),
+    ) -> Result<()> {
         self.saved.fetch_max(saved, Relaxed);
         // One certificate of the present spares a receipt for each page of old history.
-        if !receipt.snapshot.links.is_empty() && receipt.holds.is_empty() {
+        if !proof.links.is_empty() && holds.is_empty() {
             self.newest_header(client).await?;
         }
         Ok(())
     }
 
-    /// For a proof that has no holds. Returns the snapshot on which the head has settled.
+    /// For a proof that has no holds. Returns the snapshot on which the head, or its life, has ended.
     async fn require_settled(&self, client: &Client) -> Result<u64> {
-        let is_said = client.status().await?.member.condition == Condition::Settled;
+        let is_said = client.status().await?.member.condition.has_ended();
+        if is_said
+            && self.word.is_recent().await
+            && let Some(last) = self.stop_snapshot()
+        {
+            return Ok(last);
+        }
         // Even a `last` certificate may be hidden, and the head settled on an earlier one.
         ensure!(!is_said || self.has_ledger(), NEEDS_LEDGER);
         ensure!(is_said && self.has_settled(client).await?, "its proof has no holds");
@@ -349,10 +392,16 @@ impl Verifier {
 
     /// It may not be saved, but is there in a stall too.
     pub(crate) async fn newest_header(&self, client: &Client) -> Result<Header> {
-        self.certified(client, client.exit_kit().await?.certificate).await
+        match self.stop_header() {
+            Some(last) => Ok(last),
+            None => self.certified(client, client.exit_kit().await?.certificate).await,
+        }
     }
 
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
-        self.certified(client, client.latest_snapshot().await?).await
+        match self.stop_header() {
+            Some(last) => Ok(last),
+            None => self.certified(client, client.latest_snapshot().await?).await,
+        }
     }
 }

@@ -16,7 +16,6 @@ use futures_util::future::join_all;
 use headwater_book::Standing;
 use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
-use headwater_format::hash_of;
 use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
 use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
@@ -64,19 +63,6 @@ pub async fn deliver_all(service: &ServiceState) {
     tokio::select! {
         _ = accounts => {}
         () = service.delivered.keep_saving() => {}
-        _ = note_receivers(service) => {}
-    }
-}
-
-/// A reload can name another, of which a move must know.
-async fn note_receivers(service: &ServiceState) -> Option<()> {
-    let mut retry = Retry::new("noting the webhook's receiver", LONGEST_PAUSE);
-    loop {
-        let noted = service.readers.note_webhook(&service.webhook()?.receiver()).await;
-        if let Some(fact) = retry.check(noted).await {
-            service.core.inspect(move |it| it.enter_reader(fact)).await?;
-            sleep(INTERVAL).await;
-        }
     }
 }
 
@@ -166,24 +152,6 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         if !is_paying(of).await? {
             continue;
         }
-        let account = &service.accounts[name];
-        // Each kind of item begins by itself, as the webhook can be widened at any time.
-        let lacks_old_items = |(part, asset)| {
-            let place = |address| delivered.least((address, part), Lens { asset, offers: false });
-            feed.sources.iter().all(|it| place(it.0).unwrap_or_default() == Cursor::default())
-                && service.backlog.has_receiver(account, &webhook.receiver(), (part, asset))
-        };
-        if parts.iter().any(|&part| lacks_old_items((part, lens.asset))) {
-            warn!(
-                account = name,
-                "the webhook's receiver may lack what came in in the head before"
-            );
-            let (start, head) = (Cursor::default(), service.core.members.head);
-            let gap = Incoming::gap((name, account.address), start, (1, Time::now()), head);
-            if post_first(of, lens, &[gap], &mut size).await.is_none() {
-                continue;
-            }
-        }
         // The partner may have posted some meanwhile.
         let mut payments = page.payments;
         payments.retain(|item| !delivered.has(item));
@@ -262,13 +230,6 @@ impl Webhook {
             lens,
             has_batches,
         })
-    }
-
-    /// A name for its URL and secret, which gives neither away.
-    pub fn receiver(&self) -> String {
-        let signer = self.signer.clone().chain_update("receiver ");
-        let tag = signer.chain_update(self.url.expose_secret()).finalize().into_bytes();
-        hash_of("webhook receiver", &tag.to_vec()).to_string()[..16].into()
     }
 
     /// Each has a place of its own, so that sub-accounts that are added later start at their first payment.

@@ -81,7 +81,7 @@ impl HeadArgs {
     async fn in_force(&self) -> Result<Manifest> {
         let known = read_manifest(&self.manifest)?;
         let ledger = self.ledger.client()?.expecting(Stamp::known_from(&known, None));
-        let head = ledger.head(known.head_id()).await?;
+        let head = ledger.newest_life(known.head_id()).await?;
         Ok(Manifest::clone(&head.context("the main ledger does not have this head")?.manifest))
     }
 }
@@ -100,6 +100,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             Step::Fetch { file, head } => {
                 let manifest = head.in_force().await?;
                 write_manifest(&file, &manifest)?;
+                let known = read_manifest(&head.manifest)?;
+                if manifest.within_life_of(&known).edition() < manifest.edition() {
+                    out.progress(
+                        "the head has had a stay since your manifest. Whoever uses this one trusts \
+                         that one of the members below is honest",
+                    );
+                }
                 return super::manifest::show(&manifest, out);
             }
             Step::TakeBack { node } => node.client()?.take_back().await?,

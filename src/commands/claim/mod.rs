@@ -1,13 +1,16 @@
 mod asking;
 mod lists;
 
-use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_claim::{Pages, newest, pay_all, pay_lists, pay_page, rebuild};
+use headwater_client::Client;
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
-use headwater_format::{Address, Amounts, Asset, Manifest, Page, PublicKey, SecretKey, Sum};
+use headwater_format::{
+    Address, Amounts, Asset, HeadView, Header, LifeId, Manifest, Page, PagesPaid, PublicKey,
+    SecretKey, Sum,
+};
 use headwater_ledger_net::Views;
 use headwater_reconcile::Archive;
 use headwater_tower::describe;
@@ -16,7 +19,7 @@ use serde_json::json;
 use super::client::{LedgerArgs, NodeArgs};
 use crate::output::Output;
 
-/// Pay the fee for an outside owner's payout from a settled head, instead of waiting its turn.
+/// Pay the fee for an outside owner's payout by a settlement or a stay, instead of waiting its turn.
 ///
 /// The owner's page comes from any member's node, data folder or archive, and is checked against
 /// the main ledger.
@@ -69,168 +72,253 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         }
         _ => args.node.client()?.manifest().await?,
     };
-    let mut views = Views::new(&ledger, &manifest, payer.public());
-    let view = views.look().await?;
+    let views = || Views::new(&ledger, &manifest, payer.public());
+    // Lists that wait move on with the head, and pages stay with their life.
+    let mut newest_views = views().following_stays();
+    let view = newest_views.look().await?;
     let manifest = view.manifest_after(manifest.first()).unwrap_or(manifest.first()).clone();
     if let Some(path) = &args.lists {
-        let lists = lists::read(path, manifest.head_id())
-            .with_context(|| format!("--lists {}", path.display()))?;
-        let by_hash: HashMap<_, _> = lists.values().map(|it| (it.hash(), it.clone())).collect();
-        let mut paid = BTreeSet::new();
-        let (mut unpaid, absent) = loop {
-            let (now_paid, unpaid) =
-                pay_lists(&mut views, &manifest, &|hash| by_hash.get(&hash).cloned(), &payer)
-                    .await?;
-            paid.extend(now_paid);
-            let head = views.client().head(manifest.head_id()).await?;
-            let head = head.context("the main ledger has no such head")?;
-            let is_open = |it: &u64| !head.has_paid_for_good(*it) && !unpaid.contains(it);
-            let open = Vec::from_iter(lists.keys().copied().filter(is_open));
-            // The ledger knows a list only by a header. If it has that, the list is paid but not yet
-            // for good, or has only just come.
-            if open.iter().all(|it| *it >= head.certificate.header.withdrawals.count) {
-                break (unpaid, open);
-            }
-            views.next().await;
-        };
-        unpaid.extend(&absent);
-        let text = format!(
-            "paid {} lists of withdrawals for good. {} are unpaid",
-            paid.len(),
-            unpaid.len()
-        );
-        out.result(
-            &json!({ "head": manifest.head_id(), "lists": paid, "unpaid_lists": unpaid }),
-            text,
-        );
-        let advice = match view.final_certificate() {
-            Some(_) => {
-                "The head has settled on an earlier one, so their money was paid out with their payer's"
-            }
-            None => "Close the head with your newest kit, by `headwater exit`, and run this again",
-        };
-        ensure!(
-            absent.is_empty(),
-            "the lists of withdrawals {unpaid:?} stay unpaid, and the main ledger lacks the snapshot \
-             of {absent:?}. {advice}"
-        );
-        // The ledger does not know whose a list is, and a file cannot show what it lacks.
-        ensure!(
-            unpaid.is_empty(),
-            "the lists of withdrawals {unpaid:?} stay unpaid. They may be other firms'. If they are \
-             yours, give every page of your wallet's reports, with all_assets=true"
-        );
-        return Ok(());
+        return lists::claim(path, (&mut newest_views, &view), &manifest, &payer, out).await;
     }
-    // The ledger pays a list at any stage, and that takes no data of the final snapshot.
-    let pay_only_lists = async |views: &mut Views| {
-        let pages = newest(&manifest, args.data.as_deref(), archive.as_ref())?;
-        let (paid, _) = pay_lists(views, &manifest, &|hash| pages.list(hash), &payer).await?;
-        out.progress(format_args!("paid {} of the lists that wait on the main ledger", paid.len()));
-        anyhow::Ok(())
-    };
-    if args.all && view.final_certificate().is_none() {
-        pay_only_lists(&mut views).await?;
-    }
-    let last = view.final_certificate().with_context(|| {
-        let phase = describe(&view);
-        format!("the head is {phase}: a page can be claimed once the head's settlement is final")
-    })?;
-    let owner = args.owner.unwrap_or(payer.public());
-    let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
-    let pay = async |views: &mut Views, pages: Vec<Page>| {
-        for page in &pages {
-            out.progress(format_args!(
-                "waiting until page {} is paid, and that is final",
-                page.index
-            ));
-            pay_page(views, page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
-        }
-        anyhow::Ok(pages)
-    };
-    let found = if args.data.is_some() || archive.is_some() {
-        out.progress(format_args!("rebuilding the pages of snapshot {}", last.number()));
-        let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref());
-        if args.all
-            && pages.is_err()
-            && view.head.as_ref().is_some_and(|it| !it.lists.is_empty())
-            && let Err(error) = pay_only_lists(&mut views).await
-        {
-            out.progress(format_args!("could not pay the lists of withdrawals: {error:#}"));
-        }
-        let pages = pages?;
+    let claim = Claim { args: &args, manifest, payer: &payer, archive, out };
+    let mut ends = End::all(&view);
+    if ends.is_empty() {
         if args.all {
-            return claim_all(&mut views, &manifest, &pages, &payer, out).await;
+            claim.pay_only_lists(&mut newest_views).await?;
         }
-        let own = manifest.units().into_iter().filter_map(|unit| pages.page_of(&owner, unit.asset));
-        pay(&mut views, in_order(own.collect())).await?
-    } else {
-        let client = args.node.client()?;
-        let named = pay(&mut views, asking::named(&client, &last.header, &owner).await?).await?;
-        let hidden = asking::hidden(&client, &last.header, &owner, &named).await.with_context(|| {
+        let phase = describe(&view);
+        bail!("the head is {phase}: a page can be claimed once the head's settlement is final");
+    }
+    if args.all {
+        return claim.all(&ends, views, &view).await;
+    }
+    let owner = args.owner.unwrap_or(payer.public());
+    let client = (!claim.has_files()).then(|| args.node.client()).transpose()?;
+    if let Some(client) = client.as_ref().filter(|_| view.lives.is_some()) {
+        let life = client.newest_manifest().await?.on_its_word().life();
+        let is_all_paid = ends.iter().all(|it| it.is_paid);
+        ends.retain(|it| it.life == life);
+        ensure!(
+            !ends.is_empty(),
+            "this member has gone on after a stay, and gives no pages from before it: use --data or \
+             --archive{}",
+            if is_all_paid { ". All of them are paid already" } else { "" }
+        );
+    }
+    let (mut found, mut failures) = (Vec::new(), Vec::new());
+    for end in &ends {
+        let mut views = views().in_life(end.life);
+        let paid = match &client {
+            Some(client) => claim.pay_by_member(&mut views, client, end.last, &owner).await,
+            None => claim.pay_by_files(&mut views, end.last, &owner).await,
+        };
+        match paid {
+            Ok(pages) => found.extend(pages),
+            Err(error) => failures.push((end, error)),
+        }
+    }
+    for (end, error) in failures {
+        if !end.is_paid || found.is_empty() {
+            return Err(error);
+        }
+        let number = end.last.number;
+        out.progress(format_args!(
+            "all pages of snapshot {number} are paid too, but this data does not show them"
+        ));
+    }
+    claim.print(&found, owner)
+}
+
+/// A life that a final stay or settlement has ended.
+struct End<'a> {
+    life: LifeId,
+    last: &'a Header,
+    /// All its pages are, at the tip.
+    is_paid: bool,
+}
+
+impl<'a> End<'a> {
+    /// Oldest first, by a view of the newest life.
+    fn all(view: &'a HeadView) -> Vec<Self> {
+        let stays = view.lives.iter().flat_map(|it| &it.ended);
+        let stays = stays.filter(|it| it.height <= view.last_final.height).map(|it| Self {
+            life: it.life,
+            last: &it.last,
+            is_paid: matches!(it.pages, PagesPaid::All { .. }),
+        });
+        let settled = view.head.as_ref().zip(view.final_certificate()).map(|(head, last)| Self {
+            life: head.life(),
+            last: &last.header,
+            is_paid: view.pages_unpaid(&last.header) == 0,
+        });
+        stays.chain(settled).collect()
+    }
+}
+
+struct Claim<'a> {
+    args: &'a Args,
+    /// The ledger's newest.
+    manifest: Manifest,
+    payer: &'a SecretKey,
+    archive: Option<Archive>,
+    out: Output,
+}
+
+impl Claim<'_> {
+    fn has_files(&self) -> bool {
+        self.args.data.is_some() || self.archive.is_some()
+    }
+
+    fn rebuild(&self, last: &Header) -> Result<Pages> {
+        self.out.progress(format_args!("rebuilding the pages of snapshot {}", last.number));
+        rebuild(&self.manifest, last, self.args.data.as_deref(), self.archive.as_ref())
+    }
+
+    async fn pay(&self, views: &mut Views, pages: Vec<Page>) -> Result<Vec<Page>> {
+        for page in &pages {
+            let index = page.index;
+            self.out
+                .progress(format_args!("waiting until page {index} is paid, and that is final"));
+            let least = views.look().await?.min_fee;
+            let below_disputes = self.manifest.terms.dispute_fee.saturating_sub(1).max(least);
+            pay_page(views, page, self.payer, self.args.max_fee.unwrap_or(below_disputes)).await?;
+        }
+        Ok(pages)
+    }
+
+    async fn pay_by_files(
+        &self,
+        views: &mut Views,
+        last: &Header,
+        owner: &PublicKey,
+    ) -> Result<Vec<Page>> {
+        let (pages, units) = (self.rebuild(last)?, self.manifest.units());
+        let own = units.into_iter().filter_map(|unit| pages.page_of(owner, unit.asset));
+        self.pay(views, in_order(own.collect())).await
+    }
+
+    async fn pay_by_member(
+        &self,
+        views: &mut Views,
+        client: &Client,
+        last: &Header,
+        owner: &PublicKey,
+    ) -> Result<Vec<Page>> {
+        let named = self.pay(views, asking::named(client, last, owner).await?).await?;
+        let hidden = asking::hidden(client, last, owner, &named).await.with_context(|| {
             format!(
                 "the {} pages that the member named are paid, but it does not show that {owner} has \
                  no other: ask another member, or use --data or --archive",
                 named.len()
             )
         })?;
-        in_order([named, pay(&mut views, hidden).await?].concat())
-    };
-    let leaves = found.iter().flat_map(|page| &page.owners).filter(|leaf| leaf.owner == owner);
-    let owed: Amounts = leaves.map(|leaf| leaf.payout().value()).collect();
-    let indexes: Vec<_> = found.iter().map(|page| page.index).collect();
-    let first = indexes.first().filter(|_| !owed.is_empty()).with_context(|| {
-        format!("{owner} has no page: it owned nothing in the head, or is a member and was paid with the others")
-    })?;
-    let (amount, assets, paid_to) =
-        (owed.of(Asset::COIN), manifest.other_sums(&owed), Address::owner_only(owner));
-    out.result(
-        &json!({
-            "head": manifest.head_id(), "page": first, "pages": indexes, "amount": amount.to_string(),
-            "assets": assets, "paid_to": paid_to,
-        }),
-        format_args!("paid {} to {paid_to}. The payout is final.", Sum::list(amount, &assets)),
-    );
-    Ok(())
+        Ok(in_order([named, self.pay(views, hidden).await?].concat()))
+    }
+
+    fn print(&self, found: &[Page], owner: PublicKey) -> Result<()> {
+        let Self { manifest, out, .. } = self;
+        let leaves = found.iter().flat_map(|page| &page.owners).filter(|leaf| leaf.owner == owner);
+        let owed: Amounts = leaves.map(|leaf| leaf.payout().value()).collect();
+        let indexes: Vec<_> = found.iter().map(|page| page.index).collect();
+        let first = indexes.first().filter(|_| !owed.is_empty()).with_context(|| {
+            format!("{owner} has no page: it owned nothing in the head, or is a member, whose payout needs none")
+        })?;
+        let (amount, assets, paid_to) =
+            (owed.of(Asset::COIN), manifest.other_sums(&owed), Address::owner_only(owner));
+        out.result(
+            &json!({
+                "head": manifest.head_id(), "page": first, "pages": indexes, "amount": amount.to_string(),
+                "assets": assets, "paid_to": paid_to,
+            }),
+            format_args!("paid {} to {paid_to}. The payout is final.", Sum::list(amount, &assets)),
+        );
+        Ok(())
+    }
+
+    /// The ledger pays a list at any stage, and that takes no data of a final snapshot. Returns the
+    /// numbers of those that the data lacks.
+    async fn pay_only_lists(&self, views: &mut Views) -> Result<Vec<u64>> {
+        let pages = newest(&self.manifest, self.args.data.as_deref(), self.archive.as_ref())?;
+        self.pay_lists(views, &pages).await
+    }
+
+    async fn pay_lists(&self, views: &mut Views, pages: &Pages) -> Result<Vec<u64>> {
+        let list = |hash| pages.list(hash);
+        let (paid, unpaid) = pay_lists(views, &self.manifest, &list, self.payer).await?;
+        let count = paid.len();
+        self.out.progress(format_args!("paid {count} of the lists that wait on the main ledger"));
+        Ok(unpaid)
+    }
+
+    async fn all(
+        &self,
+        ends: &[End<'_>],
+        views: impl Fn() -> Views,
+        view: &HeadView,
+    ) -> Result<()> {
+        let Self { manifest, payer, out, .. } = self;
+        let (mut settled_pages, mut failure) = (None, None);
+        for End { life, last, is_paid } in ends {
+            let is_settlement = view.final_header() == Some(last);
+            let pages = match self.rebuild(last) {
+                Ok(pages) => Some(pages),
+                Err(_) if *is_paid && !is_settlement => None,
+                Err(error) => {
+                    failure = failure.or(Some(error));
+                    continue;
+                }
+            };
+            let mut reported = None;
+            let report = |unpaid| {
+                if reported.replace(unpaid) != Some(unpaid) {
+                    out.progress(format_args!("{unpaid} pages are unpaid"));
+                }
+            };
+            let page = |index| pages.as_ref()?.page(index);
+            let its = manifest.through(last.edition());
+            pay_all(&mut views().in_life(*life), &its, &page, payer, report).await?;
+            settled_pages = pages.filter(|_| is_settlement);
+        }
+        let mut views = views().following_stays();
+        let has_lists = view.head.as_ref().is_some_and(|it| !it.lists.is_empty());
+        let unpaid = match settled_pages {
+            Some(pages) => self.pay_lists(&mut views, &pages).await,
+            None if has_lists => self.pay_only_lists(&mut views).await,
+            None => Ok(Vec::new()),
+        };
+        if let Some(failure) = failure {
+            if let Err(error) = unpaid {
+                out.progress(format_args!("could not pay the lists of withdrawals: {error:#}"));
+            }
+            return Err(failure);
+        }
+        // Those of a life that goes on are its members' to pay.
+        let owed = ends.last().map_or(0, |it| it.last.withdrawals.count);
+        let unpaid = Vec::from_iter(unpaid?.into_iter().filter(|number| *number < owed));
+        ensure!(
+            unpaid.is_empty(),
+            "this data lacks the lists of withdrawals {unpaid:?}: try another member's, or a later archive"
+        );
+        let owners = || ends.iter().map(|it| it.last.other_owners);
+        let (count, pages): (u64, u64) =
+            (owners().map(|it| it.count).sum(), owners().map(|it| it.page_count()).sum());
+        let totals = ends.iter().flat_map(|it| it.last.all_totals());
+        let owed: Amounts = totals.map(|it| (it.asset, it.other_total)).collect();
+        let (amount, assets) = (owed.of(Asset::COIN), manifest.other_sums(&owed));
+        let (all, paid) = (
+            Sum::list(amount, &assets),
+            if assets.is_empty() { "owners" } else { "owners' holdings" },
+        );
+        out.result(
+            &json!({ "head": manifest.head_id(), "pages": pages, "owners": count, "amount": amount.to_string(), "assets": assets }),
+            format_args!("all {count} outside {paid} are paid, {all} in all. The payouts are final."),
+        );
+        Ok(())
+    }
 }
 
 fn in_order(mut pages: Vec<Page>) -> Vec<Page> {
     pages.sort_by_key(|page| page.index);
     pages.dedup_by_key(|page| page.index);
     pages
-}
-
-async fn claim_all(
-    views: &mut Views,
-    manifest: &Manifest,
-    pages: &Pages,
-    payer: &SecretKey,
-    out: Output,
-) -> Result<()> {
-    let mut reported = None;
-    let report = |unpaid| {
-        if reported.replace(unpaid) != Some(unpaid) {
-            out.progress(format_args!("{unpaid} pages are unpaid"));
-        }
-    };
-    pay_all(views, manifest, pages, payer, report).await?;
-    let (lists, unpaid) = pay_lists(views, manifest, &|hash| pages.list(hash), payer).await?;
-    ensure!(
-        unpaid.is_empty(),
-        "this data lacks the lists of withdrawals {unpaid:?}: try another member's, or a later archive"
-    );
-    if !lists.is_empty() {
-        out.progress(format_args!("paid {} lists of withdrawals", lists.len()));
-    }
-    let owners = pages.header().other_owners;
-    let (count, amount) = (owners.count, owners.total);
-    let assets = manifest
-        .other_sums(&pages.header().all_totals().map(|it| (it.asset, it.other_total)).collect());
-    let (all, paid) =
-        (Sum::list(amount, &assets), if assets.is_empty() { "owners" } else { "owners' holdings" });
-    out.result(
-        &json!({ "head": manifest.head_id(), "pages": owners.page_count(), "owners": count, "amount": amount.to_string(), "assets": assets }),
-        format_args!("all {count} outside {paid} are paid, {all} in all. The payouts are final."),
-    );
-    Ok(())
 }

@@ -14,16 +14,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::read_manifest;
-use headwater_format::{Address, HeadAddress, HeadId, Manifest, SecretKey};
+use headwater_format::{Address, HeadAddress, HeadId, Manifest, PublicKey, SecretKey};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
-use headwater_wallet::{Node, Setup, Verifier};
+use headwater_wallet::{GoneOn, Node, Verifier};
 use tokio::time::timeout;
 
 pub use amounts::{Addresses, AssetArg, addresses, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid, with_advice};
-pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside, payment_id};
+pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, payment_id};
 pub use stall::{naming_stalls, patiently, within};
 
 #[derive(clap::Args)]
@@ -54,6 +54,8 @@ pub struct LedgerArgs {
     /// For an https ledger: the PEM certificate to trust, instead of the system's.
     #[arg(long, env = "HEADWATER_LEDGER_CA_FILE", value_name = "FILE")]
     ledger_ca_file: Option<PathBuf>,
+    #[arg(skip)]
+    owners: Vec<PublicKey>,
 }
 
 impl NodeArgs {
@@ -91,23 +93,15 @@ pub struct Member {
 }
 
 impl Member {
-    /// Whichever of the wallet's members first shows that it is saving.
-    pub async fn of_wallet(setup: &Setup) -> Result<Self> {
-        let (verifier, mut nodes) = (setup.verifier.clone(), setup.nodes().to_vec());
-        let tries = nodes.iter().map(|Node { client, .. }| {
-            Box::pin(async { client.barrier().await.map(|_| client.clone()) })
-        });
-        let first = within(HEAD_TIMEOUT, futures_util::future::select_ok(tries)).await;
-        let client = first.context("none of the wallet's `members` is saving in its head")?.0;
-        verifier.follow_amendments(&client).await?;
-        nodes.sort_by_key(|node| node.client.url() != client.url());
-        Ok(Self { client, verifier, nodes })
-    }
-
     /// The address to pay in this head. One that names an earlier head is good if it has moved here.
     pub async fn payee(&self, to: HeadAddress) -> Result<Address> {
         within(HEAD_TIMEOUT, self.verifier.payee(&self.client, to)).await
     }
+}
+
+/// For a reader that can stop at a stay which it does not pass.
+pub fn up_to_stay(error: anyhow::Error) -> Result<Manifest> {
+    error.downcast().map(|it: GoneOn| Arc::unwrap_or_clone(it.manifest))
 }
 
 impl LedgerArgs {
@@ -115,10 +109,20 @@ impl LedgerArgs {
         self.ledger.is_some()
     }
 
+    /// The head is then followed through each stay that has this owner as a member.
+    pub fn for_owner(&self, owner: Option<PublicKey>) -> Self {
+        Self { owners: Vec::from_iter(owner), ..self.clone() }
+    }
+
+    pub fn verifier(&self, trusted: Manifest, reads_all: bool) -> Result<Verifier> {
+        let verifier = Verifier::new(trusted, self.client_if_given()?, reads_all);
+        Ok(verifier.for_owners(self.owners.clone()))
+    }
+
     /// The later of `trusted` and the one that the ledger, if it is given, has in force. A member
     /// could hide an amendment, and forge proofs with the keys that it replaced.
     pub async fn confirm(&self, trusted: Manifest, patience: Duration) -> Result<Manifest> {
-        let verifier = Verifier::new(trusted, self.client_if_given()?, false);
+        let verifier = self.verifier(trusted, false)?;
         let confirmed = timeout(patience, verifier.confirmed_manifest()).await.ok().context(
             "the main ledger has not been heard, so the head's keys may have been replaced: check --ledger",
         )?;
@@ -127,7 +131,7 @@ impl LedgerArgs {
 
     /// The manifest that is in force, from a `trusted` one. A later one may be announced, and never be.
     pub async fn follow_amendments(&self, client: &Client, trusted: Manifest) -> Result<Manifest> {
-        let verifier = Verifier::new(trusted, self.client_if_given()?, false);
+        let verifier = self.verifier(trusted, false)?;
         let newest = verifier.follow_amendments(client).await?;
         // The head turns before the ledger hears of it. If that is not shown here, later proofs will.
         if newest.edition() > verifier.manifest().edition() {
@@ -146,7 +150,7 @@ impl LedgerArgs {
         let (given, shown) = (read_manifest(file)?, client.newest_manifest().await?);
         let (head, name) = (shown.head_id(), file.display());
         ensure!(given.head_id() == head, "the member is in head {head}, not {name}'s");
-        if given.edition() >= shown.edition() {
+        if shown.is_within(&given) {
             return Ok(given);
         }
         self.follow_amendments(client, given).await

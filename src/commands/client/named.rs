@@ -114,6 +114,9 @@ fn cause_of(id: &str, reply: &Reply, unit: &Unit) -> String {
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))
         }
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::PayeeLeft), .. }) => {
+            format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::PayeeLeft)))
+        }
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. }) => STOPPED.into(),
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Expired), .. }) => {
             format!("nothing was paid: the order {id}, or its offer, has expired")
@@ -142,7 +145,7 @@ fn cause_of(id: &str, reply: &Reply, unit: &Unit) -> String {
              was first tried after that, say when with --created-at, and keep that for every try",
             Time(*until_ms)
         ),
-        Err(refusal @ (Refusal::Barred(_) | Refusal::Elsewhere(_))) => {
+        Err(refusal @ (Refusal::Barred(_) | Refusal::Elsewhere(_) | Refusal::Rivals { .. })) => {
             explain_refusal(id, refusal).to_string()
         }
         Err(refusal @ (Refusal::NeedsLedger | Refusal::LongRead)) => {

@@ -15,13 +15,13 @@ use headwater_format::{
 };
 use headwater_wallet::engine::old::Memo;
 use headwater_wallet::engine::{Action, Order, Scope, Signer};
-use headwater_wallet::{Time, Verifier, keep_formers};
+use headwater_wallet::{GoneOn, Time, keep_formers};
 use serde::Serialize;
 use tokio::time::Instant;
 
 use super::named::pay_once;
 use super::plain::Plain;
-use super::{LedgerArgs, Member, NodeArgs, within};
+use super::{LedgerArgs, Member, NodeArgs, up_to_stay, within};
 use crate::output::Output;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -104,7 +104,7 @@ impl Payment {
 }
 
 /// Every link to the key must lead to the one journal.
-pub fn journal_beside(key_file: &Path) -> Result<PathBuf> {
+fn journal_beside(key_file: &Path) -> Result<PathBuf> {
     Ok(key_file.canonicalize()?.with_added_extension("journal"))
 }
 
@@ -215,10 +215,22 @@ impl PayerArgs {
                 shown.first()
             }
         };
-        if trusted.edition() >= shown.edition() {
+        if shown.is_within(&trusted) {
             return Ok(trusted);
         }
-        self.ledger.follow_amendments(client, trusted).await
+        // An owner that was left out can still learn how its ids have ended.
+        let is_paid_out = |it: &GoneOn| it.stop.is_for_good;
+        self.own_ledger().follow_amendments(client, trusted).await.or_else(|error| {
+            if error.downcast_ref().is_some_and(is_paid_out) {
+                up_to_stay(error)
+            } else {
+                Err(error)
+            }
+        })
+    }
+
+    fn own_ledger(&self) -> LedgerArgs {
+        self.ledger.for_owner(self.address().ok().map(|it| it.owner))
     }
 
     /// The head's assets, from --manifest or else from the member.
@@ -248,8 +260,8 @@ impl PayerArgs {
     }
 
     pub async fn member(&self, node: &NodeArgs, client: &Client) -> Result<Member> {
-        let ledger = self.ledger.client_if_given()?;
-        let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
+        let manifest = self.manifest(client).await?;
+        let verifier = Arc::new(self.own_ledger().verifier(manifest, self.read_all)?);
         let nodes = node.nodes(client, verifier.head(), self.own_member)?;
         verifier.note_own(&nodes);
         Ok(Member { client: client.for_head(verifier.head()), verifier, nodes })

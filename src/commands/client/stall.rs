@@ -22,7 +22,8 @@ pub async fn naming_stalls<T>(
     if result.is_err()
         && let Ok(Ok(status)) = timeout(PATIENCE, client.status()).await
         && status.situation() != Situation::Saving
-        && !matches!(status.member.condition, Condition::Closing | Condition::Settled)
+        && status.member.condition != Condition::Closing
+        && !status.member.condition.has_ended()
     {
         // A node's words must not reach the terminal as control codes.
         let headline = status.summary().headline.replace(char::is_control, " ");

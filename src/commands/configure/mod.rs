@@ -243,7 +243,7 @@ impl Site {
         }
         if !wallets.is_empty() {
             text += "\nIf your programs have paid ids in an earlier head, leave out --first, and \
-                     see \"The next head\" in docs/wallet-operations.md.";
+                     see docs/operate/new-head.md.";
         }
         let tower = tower.as_ref().map(|it| json!({ "file": show(&it.0), "fuel_address": it.1 }));
         let value = json!({

@@ -8,8 +8,7 @@ use headwater_client::MOST_BLOCKS_AHEAD;
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, Asset, DepositId, Entry, HeadAddress, HeadId, HeadView, Manifest, PublicKey,
-    SecretKey, Transfer,
+    Address, Asset, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
@@ -17,9 +16,7 @@ use headwater_wallet::Verifier;
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
-use super::client::{
-    AssetArg, Member, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming,
-};
+use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming};
 use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{Own, Purse, check_same_order, describe, lost_to_like_deposit};
@@ -82,6 +79,11 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
     })
 }
 
+/// A deposit names one life, and so does not follow the head into a later one.
+fn views(ledger: &LedgerClient, manifest: &Manifest, payer: Address) -> Views {
+    Views::new(ledger, manifest, payer.owner).in_life(manifest.life())
+}
+
 /// An entry to make in a head, and the money that pays for it.
 struct Order {
     client: Client,
@@ -99,7 +101,7 @@ impl Order {
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
         let manifest = args.payer.manifest(&client).await?;
         let client = client.for_head(manifest.head_id());
-        let mut purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
+        let mut purse = Purse::new(views(&ledger, &manifest, from), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
         if let Some(id) = args.payer.id() {
             purse.note_id(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
@@ -128,8 +130,7 @@ impl Order {
         {
             return Ok(Some(recalled.clone()));
         }
-        let head = self.manifest.head_id();
-        let made = self.purse.made_under(id, (head, self.entry), view).await?;
+        let made = self.purse.made_under(id, (&self.manifest, self.entry), view).await?;
         made.iter().try_for_each(|made| journal.record(&made.clone().into()))?;
         Ok(made.or(recalled))
     }
@@ -179,7 +180,7 @@ impl Order {
         }
         // This transfer has failed, but its order need not have.
         if let Some(rival) = in_time(deadline, self.purse.rival_of(transfer)).await? {
-            check_same_order(&rival, (self.manifest.head_id(), self.entry))?;
+            check_same_order(&rival, (&self.manifest, self.entry))?;
             out.progress("another run has made this deposit: following that one");
             return Box::pin(self.finish(&rival, journal, deadline, out)).await;
         }
@@ -210,54 +211,6 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
     let order = Order::new(args, Some(key), from).await?;
     let deadlines = (args.deadline_blocks, args.payer.ledger_deadline());
     make(order, |it| it.journal(&args.payer), deadlines, out).await
-}
-
-/// A deposit with an id from the key's own address, as a step of another command.
-pub async fn once(
-    Member { client, verifier, .. }: &Member,
-    key: &SecretKey,
-    (id, entry): (String, Entry),
-    journal: &Path,
-    deadline: Instant,
-    out: Output,
-) -> Result<()> {
-    let (from, head) = (Address::owner_only(key.public()), verifier.head());
-    let manifest = Manifest::clone(&verifier.manifest());
-    let views = Views::new(verifier.ledger()?, &manifest, from.owner);
-    let mut purse = Purse::new(views, Some(key.clone()), from, None);
-    purse.note_id(head, &[], &id);
-    let details = format!("deposit {}, from {from}, in head {head}", describe_entry(entry));
-    let open = |it: &Order| Journal::open(journal, it.id.clone(), details.clone(), Duration::MAX);
-    let order =
-        Order { client: client.clone(), manifest, purse, entry, id: Some(id), drafted: None };
-    make(order, open, (DEADLINE_BLOCKS, deadline), out).await
-}
-
-/// Whether the ledger has a deposit by [`once`] with this id, and has not given it back.
-pub async fn stands(
-    ledger: &LedgerClient,
-    head: HeadId,
-    owner: PublicKey,
-    id: &str,
-) -> Result<bool> {
-    let from = Address::owner_only(owner);
-    for deposit in ledger.tagged_deposits(&from, Purse::tag(head, from, id).public()).await? {
-        if !is_given_back(ledger, head, deposit.id()).await? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-pub async fn is_given_back(ledger: &LedgerClient, head: HeadId, id: DepositId) -> Result<bool> {
-    let settled = ledger.settled_header(head).await?;
-    let Some(found) = ledger.deposit(id).await? else { return Ok(settled.is_some()) };
-    Ok(match found.state {
-        DepositState::Recovered | DepositState::Refunded { .. } | DepositState::Dropped => true,
-        // A head that has settled credits nothing more.
-        DepositState::Open => settled.is_some(),
-        DepositState::Absorbed { number } => settled.is_some_and(|it| it.deposits.count <= number),
-    })
 }
 
 async fn make(
@@ -390,7 +343,8 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     };
     let mut prepared = Prepared::new(order.manifest.head_id(), from, vec![transfer]);
     prepared.former_tags.clone_from(&purse.former_tags);
-    prepared.manifest = (!order.entry.asset.is_coin()).then(|| order.manifest.clone());
+    let begun = order.manifest.stays().next_back().map(|it| order.manifest.through(it.0.edition()));
+    prepared.manifest = begun.or((!order.entry.asset.is_coin()).then(|| order.manifest.clone()));
     prepared.hand_over(file, out)
 }
 
@@ -402,8 +356,7 @@ pub async fn send(
     deadline: Instant,
     out: Output,
 ) -> Result<()> {
-    let mut purse =
-        Purse::new(Views::new(ledger, &manifest, file.from.owner), None, file.from, None);
+    let mut purse = Purse::new(views(ledger, &manifest, file.from), None, file.from, None);
     purse.note_tags(transfer, &file.former_tags);
     let offering = async {
         // Until the ledger has answered, as another deposit may take the id meanwhile.

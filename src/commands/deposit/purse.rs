@@ -6,8 +6,8 @@ use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
     Address, Amounts, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId,
-    HeadView, Invalid, Manifest, Operation, PublicKey, SecretKey, Transfer, Unit, Venue, Witness,
-    check_shape, hash_of,
+    HeadView, Header, Invalid, LifeId, Manifest, Operation, PublicKey, SecretKey, Transfer, Unit,
+    Venue, Witness, check_shape, hash_of,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
@@ -105,10 +105,19 @@ impl Purse {
         let least = manifest.min_deposit(entry.asset).context("this head lacks that asset")?;
         ensure!(entry.amount >= least, "this head takes no deposit below {}", unit.show(least));
         ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
+        ensure!(
+            view.ending().is_none(),
+            "a stay has settled the head as your manifest has it. If it goes on with you, wait until \
+             that is final, and give the manifest that `headwater amend fetch` writes"
+        );
         ensure!(!view.shows_close(), "the head has closed");
+        ensure!(
+            !manifest.has_paid_out(&entry.address.owner),
+            "a stay has paid that address's owner out, and the head takes no deposit for it"
+        );
         // The account's key may be replaced by then, and would still spend on the main ledger.
         let refund = Address::owner_only(self.address.owner);
-        let deposit = Deposit { head, entries: vec![entry], refund, deadline };
+        let deposit = Deposit { head: manifest.life(), entries: vec![entry], refund, deadline };
         let fee =
             self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));
         let mut body = self.body(Operation::Deposit(deposit), fee, valid_until, view).await?;
@@ -132,12 +141,13 @@ impl Purse {
     pub async fn made_under(
         &self,
         id: &str,
-        (head, entry): (HeadId, Entry),
+        (manifest, entry): (&Manifest, Entry),
         view: &HeadView,
     ) -> Result<Option<Transfer>> {
-        for earlier in self.tagged(Self::tag(head, self.address, id).public()).await? {
+        for earlier in self.tagged(Self::tag(manifest.head_id(), self.address, id).public()).await?
+        {
             if !self.is_dead(&earlier, view).await? {
-                check_same_order(&earlier, (head, entry))?;
+                check_same_order(&earlier, (manifest, entry))?;
                 return Ok(Some(earlier));
             }
         }
@@ -427,12 +437,24 @@ impl Purse {
         };
         Ok(match (found.state, own) {
             (DepositState::Absorbed { number }, Some(own)) if found.is_final => {
-                ensure!(found.deposit.head == own.verifier.head(), "it is another head's deposit");
-                once_absorbed(id, number, own, view).await?
+                let life = found.deposit.head;
+                match stayed_on(view, life) {
+                    // A later life counts it too, if it was refunded.
+                    Some(last) if number < last.deposits.count => {
+                        Step::Ends(DepositStage::Credited)
+                    }
+                    Some(_) => Step::Waits(DepositStage::Refunded),
+                    None => {
+                        let is_its = life == own.verifier.manifest().life();
+                        ensure!(is_its, "it is another head's deposit");
+                        once_absorbed(id, number, own, view).await?
+                    }
+                }
             }
             (DepositState::Absorbed { .. }, _) => Step::Waits(DepositStage::Absorbed),
             (DepositState::Open | DepositState::Dropped, Some(_))
-                if view.tip.height <= found.deposit.deadline =>
+                if view.tip.height <= found.deposit.deadline
+                    && stayed_on(view, found.deposit.head).is_none() =>
             {
                 Step::Waits(DepositStage::Locked)
             }
@@ -479,12 +501,22 @@ async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView
     Ok(credited)
 }
 
+fn has_life(manifest: &Manifest, life: LifeId) -> bool {
+    manifest.editions().any(|it| it.life() == life)
+}
+
+/// The header on which a final stay has ended that life.
+fn stayed_on(view: &HeadView, life: LifeId) -> Option<&Header> {
+    let ended = view.lives.as_ref()?.ending_of(life)?;
+    (ended.height <= view.last_final.height).then_some(&ended.last)
+}
+
 /// For a deposit that has the id of the order for `entry`.
-pub fn check_same_order(made: &Transfer, (head, entry): (HeadId, Entry)) -> Result<()> {
+pub fn check_same_order(made: &Transfer, (manifest, entry): (&Manifest, Entry)) -> Result<()> {
     let operation = made.body.operation.as_deref();
     // Whoever has the account's key can put any deposit under a tag.
     ensure!(
-        matches!(operation, Some(Operation::Deposit(it)) if it.head == head),
+        matches!(operation, Some(Operation::Deposit(it)) if has_life(manifest, it.head)),
         "that id was used for a deposit into another head, {}. No command makes one so: \
          the account's key may be stolen. Use a new id",
         made.id()

@@ -74,7 +74,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let known = exit.manifest();
         // A file that could not be read may be read later, and is then as good as a source.
         let expects_higher = search.has_sources() || !unread.is_empty();
-        let mut troubles = Vec::from_iter(unread.into_iter().chain(search.learn(&known)?));
+        let mut troubles = Vec::from_iter(unread.into_iter().chain(search.learn(&exit)?));
         let exit = exit.falling_back_on(search.verified()).expecting_higher(expects_higher);
         troubles.extend(search.ask().await);
         let forecast = exit.forecast(&search.best()).await?;
@@ -233,11 +233,15 @@ fn print_payout(paid: &Forecast, passed_over: Option<u64>, warnings: &[String], 
     if *pages_unpaid > 0 {
         out.progress(format_args!("{pages_unpaid} pages of other owners are unpaid: any member's node pays them, and so does `headwater claim --all`"));
     }
+    if paid.is_by_stay {
+        out.progress("the other members have stayed, and the head goes on without this firm");
+    }
     out.result(
         &json!({
             "head": head, "member": member, "snapshot": snapshot, "amount": amount.to_string(),
             "assets": paid.assets, "paid_to": paid_to, "pages_unpaid": pages_unpaid,
-            "lists_unpaid": paid.lists_unpaid, "passed_over": passed_over, "warnings": warnings,
+            "lists_unpaid": paid.lists_unpaid, "is_by_stay": paid.is_by_stay,
+            "passed_over": passed_over, "warnings": warnings,
         }),
         format_args!(
             "paid {} to {paid_to}, by snapshot {snapshot}. The payout is final.",

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use headwater_client::Client;
 use headwater_format::{Certificate, Manifest, pace_ms};
 use headwater_http::{ServiceUrl, Token};
-use headwater_tower::{Best, Forecast, KnownManifest, TowerClient, Verified};
+use headwater_tower::{Best, Exit, Forecast, KnownManifest, TowerClient, Verified};
 use tokio::sync::watch;
 
 use super::files::Found;
@@ -93,10 +93,14 @@ impl Search {
     }
 
     /// Takes the manifest that the ledger has, before which no certificate of an amended head counts.
-    pub fn learn(&self, known: &KnownManifest) -> Result<Option<String>> {
+    pub fn learn(&self, exit: &Exit) -> Result<Option<String>> {
         let trouble = "a kit is of a manifest that the main ledger does not show: either the \
                        kit is false, or the ledger's URL is behind";
-        let is_left = self.found.learn(&known.get());
+        let is_left = self.found.learn(&exit.manifest().get());
+        if let Some(certificate) = exit.certificate_after_stay() {
+            self.found.consider(certificate.clone())?;
+            return Ok(None);
+        }
         anyhow::ensure!(self.found.best.borrow().is_some(), trouble);
         Ok(is_left.then(|| trouble.to_owned()))
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::fingerprint;
-use headwater_format::{Manifest, PublicKey};
+use headwater_format::{Manifest, PagesPaid, PublicKey};
 use headwater_ledger_net::{LedgerClient, Views};
 
 use crate::output::Output;
@@ -21,17 +21,25 @@ pub async fn require_no_head(ledger: &LedgerClient, key: PublicKey) -> Result<()
 /// At the tip, neither the head that it `served` needs this key, nor any that the ledger knows of.
 pub async fn require_free(ledger: &LedgerClient, key: PublicKey, served: &Manifest) -> Result<()> {
     require_no_head(ledger, key).await?;
-    let head = ledger.head(served.head_id()).await?;
+    let head = ledger.newest_life(served.head_id()).await?;
     let name = fingerprint(served.head_id());
-    if let Some(head) = head.filter(|it| it.settled_height.is_some()) {
-        ensure!(
-            head.paid_pages >= head.certificate.header.other_owners.page_count(),
+    let unpaid = || {
+        format!(
             "the head {name} has not paid out all its pages, which this fuel may have to pay for: \
              leave the node running until it has"
-        );
+        )
+    };
+    let lives = head.as_ref().and_then(|it| it.lives.as_ref());
+    for ended in lives.iter().flat_map(|it| &it.ended) {
+        let members = &lives.map_or(served, |it| &it.manifest).at(ended.last.edition()).members;
+        let has_served = members.iter().any(|card| card.keys.fuel == key);
+        ensure!(!has_served || matches!(ended.pages, PagesPaid::All { .. }), unpaid());
+    }
+    if let Some(head) = head.filter(|it| it.settled_height.is_some()) {
+        ensure!(head.paid_pages >= head.certificate.header.other_owners.page_count(), unpaid());
         return Ok(());
     }
-    // A member's key that the ledger does not list has been replaced, or its head never opened.
+    // A member's key that the ledger does not list has been replaced or left out, or its head never opened.
     let editions = (0..=served.edition()).map(|edition| served.at(edition));
     ensure!(
         editions.flat_map(|it| &it.members).any(|card| card.keys.fuel == key),

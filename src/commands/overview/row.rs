@@ -135,11 +135,11 @@ mod tests {
 
     /// As a node of that release sent it.
     fn old_status() -> NodeStatus {
-        serde_json::from_str(include_str!("status-0.7.0.json")).unwrap()
+        serde_json::from_str(include_str!("status-0.9.0.json")).unwrap()
     }
 
     #[test]
-    fn a_node_of_0_7_0_is_read() {
+    fn a_node_of_0_9_0_is_read() {
         let row = Row::new(0, &News { name: "Pool".into(), status: Ok(old_status()) });
         assert_eq!([row.condition, row.fuel], ["saving", "1,119,999"]);
     }

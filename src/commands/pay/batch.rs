@@ -178,14 +178,14 @@ impl<'a> Batch<'a> {
         open.sort_by_key(|(row, _)| row.line);
         let (rows, requests): (Vec<_>, Vec<_>) = open.into_iter().unzip();
         let (command, ids) = (self.engine(out).await?, self.rows.iter().map(|row| &*row.id));
+        let ids = (!reading.allow_repeats).then_some(ids);
         let survey = command
             .survey((self.payer.address()?, &requests), ids, self.payer.head_patience())
             .await;
         let due = survey.and_then(|it| {
-            let repeats = if reading.allow_repeats { &[] } else { &it.repeats[..] };
             let unpaid = rows.iter().zip(&it.replies).filter(|it| *it.1 == Err(Refusal::NotFound));
             reading.refuse_doubtful(unpaid.map(|it| *it.0))?;
-            review(&rows, &it.replies, repeats, it.available, self.unit)
+            review(&rows, &it.replies, &it.repeats, it.available, self.unit)
         });
         due.context("this run paid nothing")
     }

@@ -16,6 +16,7 @@ use super::client::{
 };
 use crate::output::Output;
 pub use doubts::Reading;
+pub use sheet::MAX_ROWS;
 
 /// The transfers that are saved, each with its snapshot, and with the ids that it pays.
 pub type Saved = BTreeMap<(u64, TransferId), Vec<String>>;

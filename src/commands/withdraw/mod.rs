@@ -192,13 +192,11 @@ async fn follow_number(
     let Member { client, verifier, .. } = &args.payer.member(&args.node, client).await?;
     let is_paid = async || {
         if verifier.has_ledger() {
-            let head = verifier.ledger()?.head(verifier.head()).await?;
+            let head = verifier.life_on_ledger().await?;
             return Ok(head.is_some_and(|it| it.has_paid_for_good(number)));
         }
-        let has_stopped = matches!(
-            client.status().await?.member.condition,
-            Condition::Closing | Condition::Settled
-        );
+        let condition = client.status().await?.member.condition;
+        let has_stopped = condition == Condition::Closing || condition.has_ended();
         let kit = client.exit_kit().await.context(NEEDS_LEDGER)?;
         let is_paid =
             number < verifier.certified(client, kit.certificate).await?.withdrawals.first_unpaid;

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use headwater_client::api::WithdrawalProgress;
 use headwater_format::{Entry, EntryId, Header};
 use tokio::time::{sleep, timeout};
@@ -18,8 +18,8 @@ const NUMBERS_AT_ONCE: u64 = 1000;
 /// The ledger's newest header, which rules out the withdrawals that it counts. Call it before paying.
 /// None if it is not needed, or the ledger does not answer.
 pub async fn header_before(Member { verifier, .. }: &Member, no_wait: bool) -> Option<Header> {
-    let ledger = verifier.ledger().ok().filter(|_| !no_wait)?;
-    let head = timeout(LEDGER_PATIENCE, ledger.head(verifier.head())).await.ok()?.ok()??;
+    let asking = (!no_wait).then(|| verifier.life_on_ledger())?;
+    let head = timeout(LEDGER_PATIENCE, asking).await.ok()?.ok()??;
     Some(head.certificate.header.clone())
 }
 
@@ -45,14 +45,14 @@ pub(super) async fn follow(
 
 /// Waits until all single withdrawals are final that a header at or after `snapshot` counts.
 async fn count_once_paid(Member { verifier, .. }: &Member, snapshot: u64) -> Result<u64> {
-    let ledger = verifier
-        .ledger()
-        .ok()
-        .context("only the main ledger shows this token its payment: add --ledger")?;
+    ensure!(
+        verifier.has_ledger(),
+        "only the main ledger shows this token its payment: add --ledger"
+    );
     let mut count = None;
     loop {
         // The caller's deadline ends an outage.
-        if let Ok(Some(head)) = ledger.head(verifier.head()).await
+        if let Ok(Some(head)) = verifier.life_on_ledger().await
             && head.certificate.number() >= snapshot
         {
             let count = *count.get_or_insert(head.certificate.header.withdrawals.count);

@@ -153,8 +153,15 @@ async fn every_path_answers_as_the_openapi_file_says() {
     }
 
     let confirm = json!({ "confirm": net.plan().manifests[0].head_id() });
-    let orders =
-        [("postpone", json!({ "blocks": 9 })), ("end", confirm.clone()), ("close", confirm)];
+    let (first, funds) = (&net.plan().manifests[0], &net.plan().member(member(0)).funds_key);
+    let stayers = headwater_format::Stayers::without(first, &[]);
+    let stay = json!({ "order": headwater_client::api::StayOrder::new(first, stayers, funds) });
+    let orders = [
+        ("postpone", json!({ "blocks": 9 })),
+        ("end", confirm.clone()),
+        ("stay", stay),
+        ("close", confirm),
+    ];
     let posts = paths.values().filter(|path| path.get("post").is_some());
     let for_groups = [("hand-over", json!({})), ("retire", json!({ "node": "c" }))];
     assert_eq!(posts.count(), orders.len() + for_groups.len() + 3, "every POST is tried");

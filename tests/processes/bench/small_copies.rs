@@ -29,8 +29,12 @@ impl Cast {
     /// Members are alike if they have the same machines, wallet and end. One of each kind is kept.
     fn new(workload: &Workload, head: usize) -> Self {
         let group = workload.group(head);
-        let is_lasting =
-            |it: &&Fault| it.kind.is_for_good() || it.kind.asks_to_close() || it.kind.is_change();
+        let is_lasting = |it: &&Fault| {
+            it.kind.is_for_good()
+                || it.kind.asks_to_close()
+                || it.kind.is_change()
+                || it.kind == FaultKind::Stay
+        };
         let kind_of = |member: usize| {
             let lasting = workload.faults_of(head).filter(is_lasting);
             let hits: Vec<_> = lasting.map(|it| it.hits_member(member)).collect();
@@ -76,14 +80,15 @@ fn tables<'a>(file: &'a mut Table, name: &str) -> impl Iterator<Item = &'a mut T
     file[name].as_array_mut().unwrap().iter_mut().map(|it| it.as_table_mut().unwrap())
 }
 
-/// A head that settles keeps its number of blocks. All times are then multiplied by `slowness`.
+/// A head that settles or stays keeps its number of blocks. All times are then multiplied by `slowness`.
 fn small_copy(text: &str, slowness: f64) -> Table {
     let (workload, mut file) =
         (Workload::parse(text, 1.0).unwrap(), text.parse::<Table>().unwrap());
+    let has_stay = workload.faults.iter().any(|it| it.kind == FaultKind::Stay);
     let pace = slowness
         * match workload.expect.ending {
-            Ending::Settled => BLOCK_S / workload.ledger.block_s,
-            Ending::Open => OPEN_RUN_S / workload.duration_s,
+            Ending::Open if !has_stay => OPEN_RUN_S / workload.duration_s,
+            _ => BLOCK_S / workload.ledger.block_s,
         };
     let hurry = |table: &mut Table, name: &str| {
         if let Some(value) = table.get_mut(name) {
@@ -96,6 +101,7 @@ fn small_copy(text: &str, slowness: f64) -> Table {
         saved_until_s = 0
         max_funding_blocks = 100_000
         max_exit_blocks = 100_000
+        max_stay_blocks = 100_000
     });
     for phase in tables(&mut file, "phases") {
         hurry(phase, "for_s");
@@ -159,7 +165,9 @@ fn run_small_copy(path: &Path) {
             return;
         }
         let says = |words| missed.iter().any(|it| it.as_str().unwrap().contains(words));
-        let was_late = says("was not done by the end") || says("it has not settled");
+        let was_late = ["was not done by the end", "it has not settled", "did not go on"]
+            .into_iter()
+            .any(says);
         assert!(was_late && !says("ended by itself"), "{path:?}: {missed:#?}");
         println!("{path:?} ran out of time: {missed:#?}");
     }

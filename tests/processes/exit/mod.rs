@@ -7,6 +7,7 @@ mod hung_stat;
 mod old_kits;
 mod slow_names;
 mod towers_word;
+mod waves;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -13,7 +13,7 @@ use headwater_client::Client;
 use headwater_client::api::{Condition, GroupStatus, NodeRole, Status};
 use headwater_client::wallet::Wallet;
 use headwater_devnet::{MemberId, Process, Spec, wait_for};
-use headwater_format::{Answer, Output, encode};
+use headwater_format::{Answer, Output, Refusal, encode};
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -116,7 +116,10 @@ async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize
                 match answer? {
                     Answer::Saved { snapshot } => Ok(snapshot),
                     Answer::Pending => anyhow::bail!("it is pending"),
-                    Answer::Unknown if from == 0 && sent.elapsed() >= GROUPS_DEADLINE => {
+                    // It is refused if no leader ever had it.
+                    Answer::Unknown | Answer::Refused(Refusal::Stalled)
+                        if from == 0 && sent.elapsed() >= GROUPS_DEADLINE =>
+                    {
                         anyhow::bail!("its group had no leader in time")
                     }
                     other => panic!("member {from}, machine {at}, answered {other:?}"),

@@ -4,6 +4,7 @@ mod ends;
 mod gaps;
 mod new_disks;
 mod s3;
+mod stays;
 mod stored_checkpoints;
 mod stores;
 mod versions;

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/join.md` as they stand there. Only hosts and placeholders are replaced.
+//! Runs the commands of `docs/operate/join.md` as they stand there. Only hosts and placeholders are replaced.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::support::*;
 
-const MANUAL: &str = include_str!("../../../docs/join.md");
+const MANUAL: &str = include_str!("../../../docs/operate/join.md");
 const MOST_COMMANDS: usize = 12;
 
 /// Those from one heading up to another.

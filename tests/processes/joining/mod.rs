@@ -1,4 +1,4 @@
-//! Firms set up a head with the commands of `docs/join.md`, each in a folder of its own.
+//! Firms set up a head with the commands of `docs/operate/join.md`, each in a folder of its own.
 
 mod manual;
 mod parts;

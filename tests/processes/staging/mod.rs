@@ -1,6 +1,8 @@
 //! Staged upgrades, to a build whose peer protocol differs.
 
+mod hand_over;
 mod latecomers;
+mod released;
 mod trust;
 
 use std::os::unix::fs::PermissionsExt;
@@ -125,6 +127,44 @@ async fn a_program_that_fails_its_check_is_not_staged() {
     let _ = std::fs::remove_dir(other.data_folder(member(0)));
     std::os::unix::fs::symlink(node.data(), other.data_folder(member(0))).unwrap();
     assert_fails(&other.folder(member(0)), "upgrade check", "`data`");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_that_waited_for_a_lost_member_is_agreed_by_those_who_stay() {
+    let net = Net::funded(spec(3)).await;
+    let (release, nodes) = (build_next(&net), nodes(&net));
+    nodes[1].process.kill();
+    nodes[0].stage(&net);
+    nodes[0].waits_for(&[1, 2], "").await;
+    net.stay(&[1]).await.unwrap();
+    nodes[0].waits_for(&[1], "").await;
+    nodes[2].stage(&net);
+    for node in [&nodes[0], &nodes[2]] {
+        node.runs(&release).await;
+    }
+    net.wait_until_saving(member(2)).await.unwrap();
+    net.send(2, 0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn processes_that_this_release_has_started_need_no_restart_before_a_stay() {
+    let net = Net::funded(headwater_devnet::Spec { towers: true, ..spec(3) }).await;
+    let (release, nodes) = (build_next(&net), nodes(&net));
+    for node in &nodes {
+        let kit = node.folder.join("tower").join(headwater_files::KIT_FILE);
+        wait_for(None, || async { Ok(kit.metadata()?) }).await.unwrap();
+        let next = net.root().join("next");
+        run(&node.folder, &format!("upgrade stage {} tower --fuel-key tower.key", next.display()));
+        node.stage(&net);
+    }
+    for (node, tower) in nodes.iter().zip(net.towers()) {
+        node.runs(&release).await;
+        wait_for_log(tower, "goes over to it").await;
+    }
+    net.send(0, 1, 1).await;
+    nodes[2].process.kill();
+    net.stay(&[2]).await.unwrap();
+    net.send(0, 1, 1).await;
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ pub enum Release {
     V0_7,
     /// `b2e6740`
     V0_8,
+    /// `5eaf240`
+    V0_9,
 }
 
 /// What the released version did.
@@ -109,6 +111,7 @@ impl Files {
             Release::V0_6 => "2486352.tar.xz",
             Release::V0_7 => "f4c8fd9.tar.xz",
             Release::V0_8 => "b2e6740.tar.xz",
+            Release::V0_9 => "5eaf240.tar.xz",
         })
     }
 

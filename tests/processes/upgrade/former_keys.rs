@@ -203,17 +203,17 @@ async fn both_readers_get_just_what_a_reused_address_handed_over_in_a_late_sweep
 /// Release 0.6.0 lacked the row that tells listed addresses from whoever had swept in.
 fn make_cache_older(folder: &std::path::Path) -> Result<()> {
     use headwater_format::{decode, encode};
-    use headwater_wallet::{Store, engine::Rows};
+    use headwater_table::Table;
     use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
     let (mut rows, notes) = (std::collections::BTreeMap::new(), &b"mn"[..]);
-    Store::open(folder, "cache")?
-        .scan(&[], |key, row| rows.insert(key.to_vec(), row.to_vec()).is_none())?;
+    Table::open(folder, "cache")?
+        .scan(.., |key, row| rows.insert(key.to_vec(), row.to_vec()).is_none())?;
     let hash = xxh3_128_with_seed(&rows.remove(notes).unwrap(), xxh3_64(notes));
     let sum = rows.get_mut(&b"s"[..]).unwrap();
     *sum = encode(&decode::<u128>(sum)?.wrapping_sub(hash));
     std::fs::remove_dir_all(folder)?;
-    Ok(Store::open(folder, "cache")?.write(rows, true)?)
+    Ok(Table::open(folder, "cache")?.write(&rows, true)?)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

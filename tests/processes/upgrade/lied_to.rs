@@ -3,8 +3,8 @@
 use anyhow::Result;
 use headwater_files::read_json;
 use headwater_format::{Rejection, decode, encode};
-use headwater_wallet::Store;
-use headwater_wallet::engine::{IdHash, Rows};
+use headwater_table::Table;
+use headwater_wallet::engine::IdHash;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -22,14 +22,14 @@ const MADE_UP: &[u8] = &{
 
 /// Writes the record's row, and adds it to the sum of all rows.
 fn add_to_cache(folder: &std::path::Path, id: &str, ending: &[u8], snapshot: u64) -> Result<()> {
-    let mut rows = Store::open(&folder.join("cache"), "cache")?;
+    let rows = Table::open(&folder.join("cache"), "cache")?;
     let key = encode(&(b'r', IdHash::of(id)));
     let record =
         [&encode(&(Some(id), None::<()>)), ending, &encode(&(Some(snapshot), None::<()>))].concat();
     assert_eq!(rows.get(&key)?, None);
     let sum: u128 = decode(&rows.get(b"s")?.unwrap())?;
     let sum = sum.wrapping_add(xxh3_128_with_seed(&record, xxh3_64(&key)));
-    Ok(rows.write([(key, record), (b"s".into(), encode(&sum))].into(), true)?)
+    Ok(rows.write(&[(key, record), (b"s".into(), encode(&sum))].into(), true)?)
 }
 
 async fn assert_is_saved(old: &Upgraded, transfer: &Value) -> Result<()> {

@@ -30,6 +30,11 @@ macro_rules! for_each_release {
             async fn v0_8_0() -> anyhow::Result<()> {
                 super::$name(Release::V0_8).await
             }
+
+            #[tokio::test]
+            async fn v0_9_0() -> anyhow::Result<()> {
+                super::$name(Release::V0_9).await
+            }
         }
     )*};
 }
@@ -44,6 +49,7 @@ mod format_2;
 mod format_3;
 mod former_keys;
 mod lied_to;
+mod moved;
 mod old_sweeps;
 mod open;
 mod pruned;

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::firm::{FUNDS, Firm, Service, init};
-use super::moves::in_head;
+use super::heads::in_head;
 use crate::support::*;
 
 /// What each transfer added to the balance, by its id.
@@ -155,9 +155,9 @@ async fn wallets_feed(wallet: &WalletService) -> Vec<Incoming> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn all_records_of_random_orders_agree_also_after_a_move() {
+async fn all_records_of_random_orders_agree_also_in_a_new_head() {
     let spec = Spec { heads: vec![2; 2], assets: units()[1..].into(), ..spec(2) };
-    let firm = Firm::prepare_in(spec, FUNDS).await.started().await;
+    let mut firm = Firm::prepare_in(spec, FUNDS).await.started().await;
     let (net, mut config, asset) = (&firm.net, firm.config.clone(), Asset(1));
     net.deposit_in(&[asset], &[0, 1].map(|at| (member(at), DEPOSIT))).await.unwrap();
     net.pay(member(0), Entry { amount: FUNDS, address: firm.account, asset }.into()).await.unwrap();
@@ -220,8 +220,13 @@ async fn all_records_of_random_orders_agree_also_after_a_move() {
 
     firm.close(0).await;
     firm.process.stop().await.unwrap();
-    let command = format!("{} --credited desk", firm.move_from(0, "first"));
-    let next = firm.serve("next", &firm.config_in(1), |home| _ = run(home, &command)).await;
+    let (new, config) = firm.new_account_in(1);
+    let rows = run(firm.folder.path(), &firm.rows_to(new.named(firm.head(1))));
+    for step in firm.steps_to_restore(1, &rows) {
+        try_run_with(None, firm.folder.path(), &step).unwrap();
+    }
+    firm.account = new;
+    let next = firm.serve_next(&config).await;
     for (unit, owned) in units().iter().zip(owned) {
         assert_eq!(firm.assert_records_agree(1, &firm.client_of(&next, 1), unit).await, [owned, 0]);
     }

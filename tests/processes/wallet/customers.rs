@@ -192,47 +192,6 @@ async fn a_new_account_voids_no_token_though_old_history_is_gone() {
     assert_eq!(report["status"], "saved", "{report}");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_plain_cursor_stays_good_if_an_older_partner_may_have_given_it() {
-    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-    let firm = Firm::start(FUNDS).await;
-    let (token, _) = customer(&firm).await;
-    let partner = firm.serve("second", &firm.config, |home| _ = run(home, "wallet init")).await;
-    let is_old = std::sync::Arc::new(AtomicBool::new(true));
-    let (url, shared) = (partner.url.lock().unwrap().clone(), is_old.clone());
-    // Its status is as that of release 0.8.0, until it is upgraded.
-    let url = crate::relay::relay(url, move |path, _, reply| {
-        if path == "/v1/status" && shared.load(SeqCst) {
-            reply.as_object_mut().unwrap().remove("journal_id");
-        }
-    });
-    let mut config = firm.config.clone();
-    config["partner"] = json!({ "url": url.await, "token_file": "../token" });
-    firm.restart_with(&config).await;
-    let file = firm.home.join("journal/plain-cursors");
-    let other_than = async |old: &[u8]| {
-        let read = || async {
-            Some(std::fs::read(&file)?).filter(|it| it != old).ok_or(anyhow::anyhow!("not yet"))
-        };
-        headwater_devnet::wait_for(None, read).await.unwrap()
-    };
-    let open = other_than(&[]).await;
-    let during = pay_in(&firm, firm.account.sub_account(7), "during").await;
-    is_old.store(false, SeqCst);
-    other_than(&open).await;
-    let after = pay_in(&firm, firm.account.sub_account(7), "after").await;
-    firm.crash().await;
-    for (snapshot, is_good) in [(during, true), (after, false)] {
-        let path = format!("/v1/incoming?from={snapshot}.1");
-        let page = ask(&firm, &token, Method::GET, &path, &Value::Null).await;
-        assert_eq!(
-            (page["next"].is_string(), page["error"]["code"] != "conflict"),
-            (is_good, is_good),
-            "{page}"
-        );
-    }
-}
-
 #[tokio::test]
 async fn a_customer_cannot_pass_a_batch_off_as_a_partners_rest() {
     let firm = Firm::start(FUNDS).await;

@@ -111,7 +111,8 @@ impl Firm {
     pub async fn end(&self) {
         let head = self.net.plan().manifests[0].head_id();
         for index in [0, 1] {
-            self.net.client(member(index)).unwrap().end(head).await.unwrap();
+            let client = self.net.client(member(index)).unwrap();
+            persist(|| client.end(head)).await;
         }
     }
 
@@ -138,6 +139,20 @@ impl Firm {
             query.from = Some(page.next);
         }
     }
+}
+
+/// Asks again after an error that says so. A busy machine can stall a head for longer than a call waits.
+pub async fn persist<T, F>(ask: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, headwater_client::Error>>,
+{
+    let probe = || async {
+        match ask().await {
+            Err(error) if error.is_transient() => Err(error.into()),
+            answer => Ok(answer),
+        }
+    };
+    wait_for(None, probe).await.unwrap().unwrap()
 }
 
 /// Drops each connection.
@@ -232,12 +247,6 @@ impl Service {
         let mut order = self.order(id, amount);
         order["created_at"] = json!(headwater_wallet::Time(1));
         self.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await
-    }
-
-    /// Once it has read its head to the settlement.
-    pub async fn stop_at_the_end(&self) {
-        self.pay_old("last", 1).await;
-        self.process.stop().await.unwrap();
     }
 
     pub async fn cancel(&self, id: &str) -> Value {

@@ -1,6 +1,7 @@
 //! Addresses that an account has had, or that a thief says it has had.
 
-use headwater_format::Address;
+use headwater_files::write_key;
+use headwater_format::{Address, Output, SecretKey};
 use headwater_wallet::engine::{Note, Scope, Vouches};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -101,4 +102,67 @@ async fn a_reader_is_sent_back_for_an_address_that_is_listed_late() {
     assert_eq!(reply["error"]["code"], "conflict", "{reply}");
     cursor = text(&reply["error"]["resume_from"]).into();
     assert_eq!(names(&listed(&second, &mut cursor).await), ["received", "early"]);
+}
+
+#[tokio::test]
+async fn what_reaches_a_former_address_late_is_new_money_when_it_is_swept() {
+    let firm = Firm::start(FUNDS).await;
+    let (old, key, owner) = (firm.account, SecretKey::generate(), firm.owner_key());
+    firm.pay("wage", 100).await;
+    firm.process.stop().await.unwrap();
+    write_key(&firm.folder.path().join("new.key"), &key).unwrap();
+    let (new, mut config) = (Address::owner_only(key.public()), firm.config.clone());
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    firm.run_in(0, &format!("rekey {old} --book {new} --key {owner}")).unwrap();
+    firm.restart_with(&config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.net.pay(member(1), Output::new(50, old)).await.unwrap();
+    for amount in [FUNDS - 110, 40, 20] {
+        firm.run_in(0, &format!("pay {new} {amount} --from {old} --key {owner}")).unwrap();
+    }
+    let page =
+        firm.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true).await;
+    let items = page["payments"].as_array().unwrap().iter();
+    let items =
+        Vec::from_iter(items.map(|it| (text(&it["kind"]), text(&it["amount"]).parse().unwrap())));
+    let (received, sweep) = ("received", "sweep");
+    assert_eq!(
+        items,
+        [(received, FUNDS), (sweep, FUNDS - 110), (received, 30), (sweep, 10), (received, 20)]
+    );
+}
+
+#[tokio::test]
+async fn money_that_passes_through_a_second_former_address_is_credited_once() {
+    let firm = Firm::start(FUNDS).await;
+    let (mut addresses, mut keys) = (vec![firm.account], vec![firm.owner_key()]);
+    firm.status_when(|it| it["role"] == "paying").await;
+    for name in ["second.key", "third.key"] {
+        let (key, file, mut config) =
+            (SecretKey::generate(), firm.folder.path().join(name), firm.config.clone());
+        write_key(&file, &key).unwrap();
+        config["accounts"]["desk"] = json!({ "key": file, "former": addresses });
+        let (old, new) = (addresses[addresses.len() - 1], Address::owner_only(key.public()));
+        firm.process.stop().await.unwrap();
+        firm.run_in(0, &format!("rekey {old} --book {new} --key {}", keys[keys.len() - 1]))
+            .unwrap();
+        firm.restart_with(&config).await;
+        firm.status_when(|it| it["role"] == "paying").await;
+        addresses.push(new);
+        keys.push(file.display().to_string());
+    }
+    firm.net.pay(member(1), Output::new(50, addresses[0])).await.unwrap();
+    for (pair, key) in addresses.windows(2).zip(keys) {
+        firm.run_in(0, &format!("pay {} {} --from {} --key {key}", pair[1], FUNDS + 50, pair[0]))
+            .unwrap();
+    }
+    let page =
+        firm.until(Method::GET, "/v1/incoming", &Value::Null, |it| it["caught_up"] == true).await;
+    let received =
+        page["payments"].as_array().unwrap().iter().filter(|it| it["kind"] == "received");
+    assert_eq!(
+        Vec::from_iter(received.map(|it| text(&it["amount"]).parse::<u64>().unwrap())),
+        [FUNDS, 50],
+        "{page}"
+    );
 }

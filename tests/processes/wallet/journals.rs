@@ -22,12 +22,11 @@ fn lose_journal(at: &Path) {
     run(at, "wallet init");
 }
 
-/// Flips a bit of the first batch's sequence number, which the store does not check.
+/// In the first write of the cache's log.
 fn flip_bit(at: &Path) {
-    let log = std::fs::read_dir(at.join("journal/cache")).unwrap().map(|it| it.unwrap().path());
-    let log = log.filter(|it| it.extension().is_some_and(|it| it == "jnl")).max().unwrap();
+    let log = at.join("journal/cache/rows/0.log");
     let mut bytes = std::fs::read(&log).unwrap();
-    bytes[8] ^= 1;
+    bytes[40] ^= 1;
     std::fs::write(log, bytes).unwrap();
 }
 

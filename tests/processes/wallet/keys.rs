@@ -253,12 +253,11 @@ async fn accounts_with_a_new_owner_take_over_the_old_book_once_it_is_closed() {
     let new: Address = desk.account("new", 100).await;
     let mut config = firm.config.clone();
     config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
-    let init = |home: &std::path::Path| {
-        assert_fails(home, "wallet init --after ../first/journal", "rekey --book");
-        firm.as_owner(&format!("{old} --no-key --book {new}")).unwrap();
-        run(home, "wallet init --after ../first/journal");
-    };
-    let wallet = firm.serve("second", &config, init).await;
+    let wallet = &*firm;
+    wallet.restart_with(&config).await;
+    let asks_to_close = |it: &Value| it.to_string().contains("rekey --book");
+    wallet.until(Method::POST, "/v1/payments", &wallet.order("water", 5), asks_to_close).await;
+    firm.as_owner(&format!("{old} --no-key --book {new}")).unwrap();
     assert_eq!(wallet.pay("water", 5).await["from"], json!(new));
     assert_eq!(wallet.pay("invoice", 5).await, paid);
     // No withdrawal goes to the replaced owner, and one that did is still the same order.

@@ -51,6 +51,10 @@ pub enum Lie {
     ForgesExcerpts(Box<headwater_format::AppliedRound>),
     /// Serves this in place of the round with its number, and all others truly.
     ForgesOne(Box<headwater_format::AppliedRound>),
+    /// It calls this round the newest. All have signed it, and only this member has the certificate.
+    HasHidden(Box<headwater_format::AppliedRound>),
+    /// Its pages of rounds lead to this one, which a stay has undone, and end there.
+    EndsOn(Box<headwater_format::AppliedRound>),
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
     /// Each entry that it lists has the largest amount.
@@ -68,6 +72,11 @@ pub enum Lie {
     Dribbles,
     /// As a node that is cut off has none of the newest.
     HasNoRounds,
+    /// The same, but it passes on the proofs that come with answers. With any other lie, it has
+    /// none, like a member of 0.9.0.
+    HasOnlyProofs,
+    /// It says that each transfer is saved, with the last proof that it had.
+    RepeatsProof,
     /// It never answers a listing of entries, as on a connection that has gone dead.
     HangsOnEntries,
     /// Once it has given its manifest, this node of another head has its URL and its token.
@@ -144,7 +153,8 @@ impl Liar {
     }
 
     async fn converse(&self, mut socket: WebSocket) -> Result<()> {
-        let (mut sender, mut receiver) = self.member.stream().await?;
+        let (mut sender, mut receiver) = self.member.stream_with_proofs().await?;
+        let mut last_proof: Option<headwater_format::HeldRounds> = None;
         loop {
             let reply = tokio::select! {
                 reply = receiver.next() => reply?,
@@ -153,6 +163,7 @@ impl Liar {
                     let ClientFrame::Submit(transfers) = ClientFrame::decode(frame)? else { continue };
                     let answer = match self.lie() {
                         Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
+                        Lie::RepeatsProof => Answer::Saved { snapshot: last_proof.as_ref().unwrap().rounds[0].header.number },
                         Lie::IsAmending => Answer::Refused(headwater_format::Refusal::Amending),
                         Lie::DropsTransfers | Lie::IsCutOff => Answer::Pending,
                         Lie::DropsPayments if !transfers.iter().all(|it| pays_nothing(&it.1)) => Answer::Pending,
@@ -164,6 +175,13 @@ impl Liar {
                     ServerFrame::Answers(transfers.iter().map(|(tag, _)| (*tag, answer)).collect())
                 }
             };
+            last_proof = receiver.take_proof().or(last_proof);
+            if let (Some(proof), Lie::HasOnlyProofs | Lie::RepeatsProof) = (&last_proof, self.lie())
+            {
+                socket
+                    .send(Message::Binary(headwater_client::api::Proof(proof.clone()).frame()))
+                    .await?;
+            }
             socket.send(Message::Binary(encode(&reply).into())).await?;
         }
     }
@@ -211,6 +229,16 @@ impl Liar {
         {
             return (StatusCode::OK, serde_json::to_vec(shown).unwrap());
         }
+        if let Lie::HasHidden(round) = liar.lie() {
+            let (number, asked) =
+                (round.header.number, Query::<SnapshotsQuery>::try_from_uri(&uri));
+            if uri.path() == "/v1/barrier" {
+                return (StatusCode::OK, json!({ "snapshot": number }).to_string().into());
+            } else if uri.path() == "/v1/rounds" && asked.unwrap().after == Some(number - 1) {
+                liar.paths.lock().unwrap().insert("hidden".into());
+                return (StatusCode::OK, encode(&vec![round]));
+            }
+        }
         liar.paths.lock().unwrap().insert(uri.path().into());
         let _open = liar.requests.lock().unwrap().clone();
         let uri = liar.altered(uri).await;
@@ -251,7 +279,7 @@ impl Liar {
                 }
                 body = encode(&page);
             }
-            if let (Lie::HasNoRounds, "rounds") = (liar.lie(), route) {
+            if let (Lie::HasNoRounds | Lie::HasOnlyProofs, "rounds") = (liar.lie(), route) {
                 body = encode(&Vec::<headwater_format::AppliedRound>::new());
             }
             if let (Lie::Forges(round), "rounds") = (liar.lie(), route) {
@@ -266,6 +294,16 @@ impl Liar {
                     == round.header.number
             {
                 body = encode(&vec![round]);
+            }
+            if let (Lie::EndsOn(undone), "rounds") = (liar.lie(), route) {
+                let mut rounds: Vec<headwater_format::AppliedRound> =
+                    headwater_format::decode(&body).unwrap();
+                if let Some(at) =
+                    rounds.iter().position(|it| it.header.number == undone.header.number)
+                {
+                    rounds.splice(at.., [*undone]);
+                }
+                body = encode(&rounds);
             }
             if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
                 let mut rounds: Vec<headwater_format::AppliedRound> =

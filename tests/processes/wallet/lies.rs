@@ -166,6 +166,20 @@ async fn a_made_up_item_ends_no_id_and_is_credited_to_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_proof_that_comes_with_an_answer_is_enough_and_shows_no_other_transfer() {
+    let (firm, liar) = firm_with_liar().await;
+    let firm = firm.started().await;
+    firm.pay("first", 7).await;
+    for (id, lie, is_kept) in [("a", Lie::HasOnlyProofs, true), ("b", Lie::RepeatsProof, false)] {
+        liar.tell(lie);
+        let paid = firm.pay(id, 7).await;
+        assert_eq!(firm.received().await.get(id), Some(&paid["transfer"]), "{paid}");
+        let status = firm.status_when(|it| it["member"].is_string()).await;
+        assert_eq!(status["member"] == liar.url, is_kept);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_service_leaves_a_liar_and_pays_through_the_next_member() {
     let (firm, liar) = firm_with_liar().await;
     let firm = firm.started().await;

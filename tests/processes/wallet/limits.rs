@@ -1,4 +1,4 @@
-//! What no wallet can know, as `docs/promises.md` says. `journal/bugs/what-a-payer-cannot-know.md` shows why.
+//! What no wallet can know, as `docs/concepts/promises.md` says. `journal/bugs/what-a-payer-cannot-know.md` shows why.
 
 use headwater_wallet::Time;
 use reqwest::Method;

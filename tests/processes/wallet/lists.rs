@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use headwater_client::service::{BatchItem, Order, WalletService};
-use headwater_devnet::{Spec, wait_for};
+use headwater_devnet::wait_for;
 use headwater_files::{ExitKit, write_key};
 use headwater_format::{Address, Asset, BY_HAND_BLOCK_MS, Body, Entry, Operation, SecretKey};
 use headwater_ledger::HeadStatus;
@@ -243,36 +243,6 @@ async fn exit_with_no_node(firm: &Firm, last: u64) -> String {
         &format!("exit kit.json --key head.key --fuel-key fuel.key --yes --ledger {ledger}"),
     );
     format!("claim --key claim.key --ledger {ledger} --manifest manifest.json")
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_journal_follows_a_head_until_the_wallets_lists_are_paid_for_good() {
-    let firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await.started().await;
-    let (admin, payees) = (firm.net.ledger_admin().unwrap(), payees(100));
-    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
-    let (orders, path) = (batch("wage", &payees), "/v1/batches?wait_ms=0");
-    let saved =
-        firm.until(Method::POST, path, &orders, |it| all_have(it, "status", json!("saved"))).await;
-    let snapshots = saved["payments"].as_array().unwrap().iter().map(|it| it["snapshot"].as_u64());
-    firm.process.stop().await.unwrap();
-    let claim = exit_with_no_node(&firm, snapshots.max().flatten().unwrap()).await;
-    firm.wait_until_settled(0).await;
-
-    let (config, command) =
-        (firm.config_in(1), "wallet init --after ../first/journal --credited desk");
-    assert_fails(&firm.home_with("early", &config), command, "has yet to pay its head's lists");
-    let data = firm.net.data_folder(member(0));
-    run(&firm.net.folder(member(0)), &format!("{claim} --all --data {}", data.display()));
-    on_ledger(&firm, |it| it.final_unpaid_lists.is_empty()).await;
-    for (id, node) in firm.net.members().filter(|it| it.0.head == 1) {
-        node.start().unwrap();
-        firm.net.wait_for_status(id, |_| true).await;
-    }
-    firm.keep_first_key(&firm, 1);
-    let next = firm.serve("next", &config, |home| _ = run(home, command)).await;
-    let paid =
-        next.until(Method::POST, path, &orders, |it| all_have(it, "final", json!(true))).await;
-    assert_paid_once(&firm, &payees, &entries_in(&paid)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

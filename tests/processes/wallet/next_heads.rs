@@ -1,149 +1,155 @@
-//! A wallet goes on in the next head.
+//! A wallet begins in the next head, and pays no id of the one before.
 
-use std::path::Path;
-
-use headwater_client::api::Condition;
-use headwater_devnet::{MemberId, Spec};
-use headwater_format::Output;
+use headwater_devnet::wait_for;
+use headwater_files::write_key;
+use headwater_format::{Address, Output, SecretKey};
 use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, Service, init};
+use super::firm::{FUNDS, Firm, Service, dead_url, init, persist};
+use super::heads::{NEXT, firm_of_two_heads, is_sent_on, run_past_stalls, send_dated, settle};
 use super::sub_accounts::{assert_is_refused, customer, remove_token, with_copied_list};
 use crate::support::*;
 
-pub const NEXT: MemberId = MemberId { head: 1, member: 0 };
-
-/// Has paid "wage" in its first head, and is stopped. The configuration is for the next head.
-pub async fn firm_of_two_heads() -> (Firm, Value, Value) {
-    let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
-    firm.config["members"].as_array_mut().unwrap().pop();
-    let (firm, file) = (firm.started().await, |net: &Net, name| net.folder(NEXT).join(name));
-    firm.net.pay(NEXT, Output::new(FUNDS, firm.account)).await.unwrap();
-    let (paid, mut config) = (firm.pay("wage", 250).await, firm.config.clone());
-    config["manifest"] = json!(file(&firm.net, "manifest.json"));
-    let url = firm.net.plan().member(NEXT).api_url();
-    config["members"] = json!([{ "url": url, "token_file": file(&firm.net, "token") }]);
-    (firm, config, paid)
-}
-
-pub async fn settle(firm: &Firm) {
-    firm.end().await;
-    firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-}
-
 async fn paid_in_next_head(firm: &Firm) -> u64 {
-    firm.net.client(NEXT).unwrap().balance(&firm.payee).await.unwrap().amount
+    let client = firm.net.client(NEXT).unwrap();
+    persist(|| client.balance(&firm.payee)).await.amount
+}
+
+#[track_caller]
+fn assert_init_fails(home: &std::path::Path, command: &str, with: &str) {
+    let error = run_past_stalls(home, command).unwrap_err();
+    assert!(error.contains(with), "`{command}` said {error:?}, without {with:?}");
+}
+
+async fn pay_anew(wallet: &Service, id: &str) {
+    assert_eq!(send_dated(wallet, id, Some(Time(Time::now().0 + 1))).await["status"], "saved");
+}
+
+async fn assert_is_too_old(wallet: &Service, id: &str, created_at: Option<Time>) {
+    let reply = send_dated(wallet, id, created_at).await;
+    assert_eq!(reply["error"]["code"], "pruned", "{reply}");
+}
+
+/// What `pay --id wage` says in the next head.
+fn pay_by_hand(firm: &Firm, (from, key): (Address, &str), more: &str) -> Result<Value, String> {
+    let key = firm.folder.path().join(key);
+    let payer = format!("--from {from} --key {}", key.display());
+    firm.run_in(1, &format!("pay {} 7 --id wage {payer} {more}", firm.payee))
 }
 
 #[tokio::test]
-async fn a_resend_pays_nothing_again_and_a_failed_order_stays_failed() {
-    let (firm, config, paid) = firm_of_two_heads().await;
-    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
-    firm.process.stop().await.unwrap();
-    let home = firm.folder.path().join("early");
-    std::fs::create_dir(&home).unwrap();
-    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
-    assert_fails(&home, "wallet init", "add --after");
-    assert_fails(&home, "wallet init --after ../first/journal", "no final settlement");
-    assert_fails(&home, "wallet init --after ../first", "neither a journal nor an archive");
-
+async fn a_resend_pays_nothing_again_whatever_became_of_it_and_whichever_journal_is_lost() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let (home, before) = (firm.home_with("early", &config), Some(Time::now()));
+    assert_init_fails(&home, "wallet init", "add --after-head");
+    assert_init_fails(&home, &firm.init_after(), "no final payout");
+    assert_eq!(send_dated(&firm, "rent", before).await["status"], "saved");
     settle(&firm).await;
-    firm.crash().await;
-    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
-    firm.process.stop().await.unwrap();
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let wallet = firm.serve("next", &config, after).await;
-    let again = wallet.pay("wage", 250).await;
-    assert_eq!((&again["transfer"], &again["earlier_head"]), (&paid["transfer"], &paid["head"]));
-    assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
-    pay_anew(&wallet, "new").await;
-    assert_eq!(wallet.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
-    wallet.process.stop().await.unwrap();
+    assert_eq!(send_dated(&firm, "late", before).await["code"], "head_settled");
 
-    // A journal that lacks the earlier head cannot know what was paid there.
-    let bare = firm.serve("bare", &config, |home| _ = run(home, "wallet init")).await;
-    let is_refused = |it: &Value| it["error"]["code"] == "pruned";
-    bare.until(Method::POST, "/v1/payments", &bare.order("wage", 250), is_refused).await;
+    let wallet = firm.serve_next(&config).await;
+    let bare =
+        firm.serve("bare", &config, |home| _ = run_past_stalls(home, "wallet init").unwrap()).await;
+    wallet.crash_and(|home| std::fs::remove_dir_all(home.join("journal/cache")).unwrap()).await;
+    for wallet in [&wallet, &bare] {
+        for (id, created_at) in [("wage", None), ("rent", before), ("late", before), ("late", None)]
+        {
+            assert_is_too_old(wallet, id, created_at).await;
+        }
+    }
+    pay_anew(&wallet, "new").await;
     assert_eq!(paid_in_next_head(&firm).await, 7);
 }
 
 #[tokio::test]
-async fn an_archive_stands_in_for_a_lost_journal() {
-    let (firm, config, paid) = firm_of_two_heads().await;
-    firm.process.stop().await.unwrap();
-    let (url, archive) =
-        (firm.net.plan().member(member(0)).api_url(), firm.folder.path().join("archive"));
-    let save = format!("archive save {} --url {url} --token-file token", archive.display());
-    run(&firm.net.folder(member(0)), &save);
+async fn an_old_order_that_names_what_the_next_head_lacks_is_not_called_a_mistake() {
+    let ((firm, config, _), before) = (firm_of_two_heads().await, Time::now());
     settle(&firm).await;
-    let after = |home: &Path| {
-        assert_fails(home, "wallet init --after ../archive", "archive save");
-        run(
-            &firm.net.folder(member(0)),
-            &format!("{save} --ledger {}", firm.net.plan().ledger_url()),
-        );
-        run(home, "wallet init --after ../archive --credited desk");
-    };
-    let wallet = firm.serve("next", &config, after).await;
-    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
+    let wallet = firm.serve_next(&config).await;
     pay_anew(&wallet, "new").await;
-
-    wallet.process.stop().await.unwrap();
-    std::fs::remove_dir_all(firm.folder.path().join("next/journal/cache")).unwrap();
-    wallet.crash().await;
-    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
-    assert_eq!(send_dated(&wallet, "undated", None).await["error"]["code"], "pruned");
-    assert_eq!(paid_in_next_head(&firm).await, 7);
+    let old_payee = json!(firm.payee.named(firm.head(0)));
+    for (field, value) in [("to", old_payee), ("asset", json!("EUR")), ("account", json!("till"))] {
+        for (date, code) in [(before, "pruned"), (Time::now(), "bad_request")] {
+            let mut order = wallet.order("wage", 250);
+            (order[field], order["created_at"]) = (value.clone(), json!(date));
+            let batch = json!({ "payments": [order] });
+            for (path, body) in [("/v1/payments", &order), ("/v1/batches", &batch)] {
+                let reply = wallet.call(Method::POST, path, body).await;
+                assert_eq!(reply["error"]["code"], code, "{order}: {reply}");
+            }
+        }
+    }
 }
 
 #[tokio::test]
-async fn an_archive_that_gives_read_errors_for_a_while_is_read_with_no_restart() {
-    let (firm, config, paid) = firm_of_two_heads().await;
-    firm.process.stop().await.unwrap();
+async fn no_command_pays_an_old_id_once_init_has_succeeded() {
+    let ((firm, mut config, _), before) = (firm_of_two_heads().await, Time::now());
+    let key = SecretKey::generate();
+    write_key(&firm.folder.path().join("till.key"), &key).unwrap();
+    let till = Address::new(firm.account.owner, Some(key.public()));
+    firm.net.pay(NEXT, Output::new(FUNDS, till)).await.unwrap();
+    config["accounts"]["till"] = json!({ "key": "../till.key", "owner": till.owner });
+    firm.close(0).await;
+    run_past_stalls(&firm.home_with("next", &config), &firm.init_after()).unwrap();
+    for more in [String::new(), format!("--created-at {before}")] {
+        let refusal = pay_by_hand(&firm, (firm.account, "desk.key"), &more).unwrap_err();
+        assert!(refusal.contains("--created-at"), "{refusal}");
+        pay_by_hand(&firm, (till, "till.key"), &more).unwrap_err();
+    }
+    assert_eq!(paid_in_next_head(&firm).await, 0);
+}
+
+#[tokio::test]
+async fn an_account_that_is_added_later_pays_no_old_id() {
+    let ((firm, mut config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
+    let desk = config["accounts"]["desk"].take();
+    write_key(&firm.folder.path().join("till.key"), &SecretKey::generate()).unwrap();
+    config["accounts"] = json!({ "till": { "key": "../till.key" } });
     settle(&firm).await;
-    let archive = firm.folder.path().join("archive");
-    firm.run_in(0, &format!("archive save {}", archive.display())).unwrap();
-    let (manifest, aside) = (archive.join("manifest.json"), firm.folder.path().join("aside"));
-    let after = |home: &Path| {
-        run(home, "wallet init --after ../archive --credited desk");
-        // So the wallet must read the archive itself. A link to itself gives errors even to root.
-        std::fs::remove_dir_all(home.join("journal/cache")).unwrap();
-        std::fs::rename(&manifest, &aside).unwrap();
-        std::os::unix::fs::symlink(&manifest, &manifest).unwrap();
-    };
-    let wallet = firm.serve("next", &config, after).await;
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    assert_eq!(wallet.submit("wage", 250).await["error"]["code"], "not_ready");
-    std::fs::rename(&aside, &manifest).unwrap();
-    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
-}
-
-#[tokio::test]
-async fn a_journal_from_another_ledger_keeps_its_ids_and_doubts_the_rest() {
-    let (firm, next) = (Firm::start(FUNDS).await, Firm::prepare(0).await);
-    let paid = firm.pay("wage", 250).await;
-    firm.process.stop().await.unwrap();
-    next.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
-    let mut config = next.config.clone();
-    config["accounts"] = firm.config["accounts"].clone();
-    let after = |home: &Path| {
-        let init = "wallet init --after ../first/journal --credited desk";
-        assert_fails(home, init, "--other-ledger");
-        firm.keep_first_key(&next, 0);
-        run(home, &format!("{init} --other-ledger"));
-    };
-    let wallet = firm.serve("next", &config, after).await;
-    let mut order = firm.order("wage", 250);
-    let again = wallet.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
-    assert_eq!(again["transfer"], paid["transfer"]);
-    order["id"] = json!("water");
+    let wallet = firm.serve_next(&config).await;
+    config["accounts"]["desk"] = desk;
+    wallet.restart_with(&config).await;
+    assert_fails(&wallet.home, &firm.init_after(), "without `accounts.desk`");
+    let mut order = wallet.order("wage", 250);
+    (order["account"], order["created_at"]) = (json!("desk"), json!(before));
     wallet.until(Method::POST, "/v1/payments", &order, |it| it["error"]["code"] == "pruned").await;
-    let status = wallet.status_when(|it| it["role"] == "paying").await;
-    let Time(until_ms) = text(&status["history_gone_until"]).parse().unwrap();
-    order["created_at"] = json!(Time(until_ms + 1));
-    wallet.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
+    assert_eq!(paid_in_next_head(&firm).await, 0);
+}
+
+#[tokio::test]
+async fn an_init_that_has_not_dated_the_book_leaves_no_journal_that_starts() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    firm.close(0).await;
+    // Its member answers, and saves nothing.
+    let absent = firm.net.member(headwater_devnet::MemberId { member: 1, ..NEXT });
+    absent.kill();
+    let home = firm.home_with("next", &config);
+    let mut init = std::process::Command::new(BINARY);
+    let mut init = init.args(firm.init_after().split(' ')).current_dir(&home).spawn().unwrap();
+    let is_written = || async {
+        anyhow::ensure!(home.join("journal/orders").exists());
+        Ok(())
+    };
+    wait_for(None, is_written).await.unwrap();
+    init.kill().unwrap();
+    init.wait().unwrap();
+    assert_fails(&home, "wallet serve --check", "did not finish");
+
+    let mut unheard = config.clone();
+    unheard["members"][0]["url"] = json!(dead_url().await);
+    let unheard = firm.home_with("unheard", &unheard);
+    assert_fails(&unheard, &firm.init_after(), "wait until a member answers");
+    assert_fails(&unheard, "wallet serve --check", "there is no journal");
+
+    absent.start().unwrap();
+    firm.net
+        .wait_for_status(NEXT, |it| it.condition == headwater_client::api::Condition::Saving)
+        .await;
+    run_past_stalls(&home, &firm.init_after()).unwrap();
+    run(&home, "wallet serve --check");
+    pay_by_hand(&firm, (firm.account, "desk.key"), "").unwrap_err();
 }
 
 #[tokio::test]
@@ -158,20 +164,29 @@ async fn a_book_that_a_command_has_begun_does_not_excuse_the_service_from_naming
     let home = folder.join("next");
     std::fs::create_dir(&home).unwrap();
     std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
-    assert_fails(&home, "wallet init", "add --after");
+    assert_init_fails(&home, "wallet init", "add --after-head");
 }
 
 #[tokio::test]
-async fn a_changed_key_makes_no_new_account_in_the_next_head() {
+async fn an_account_whose_key_was_replaced_is_refused_as_that_key_would_spend_again() {
     let (firm, mut config, _) = firm_of_two_heads().await;
     firm.process.stop().await.unwrap();
-    firm.change_key();
-    settle(&firm).await;
-    config["accounts"]["desk"]["key"] = json!("../new.key");
-    let home = firm.folder.path().join("next");
-    std::fs::create_dir(&home).unwrap();
-    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
-    assert_fails(&home, "wallet init --after ../first/journal", &firm.account.to_string());
+    let key = SecretKey::generate();
+    write_key(&firm.folder.path().join("new.key"), &key).unwrap();
+    let change = format!("--new-key {} --key {}", key.public(), firm.owner_key());
+    firm.run_in(0, &format!("rekey {} {change}", firm.account)).unwrap();
+    firm.close(0).await;
+    assert_init_fails(
+        &firm.home_with("first-key", &config),
+        &firm.init_after(),
+        "give it a new key",
+    );
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "address": firm.account });
+    assert_init_fails(
+        &firm.home_with("last-key", &config),
+        &firm.init_after(),
+        "give it a new key",
+    );
 }
 
 #[tokio::test]
@@ -180,81 +195,27 @@ async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_
     settle(&firm).await;
     assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
     let asked = firm.call(Method::GET, "/v1/payments/asked", &Value::Null).await;
-    firm.process.stop().await.unwrap();
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let wallet = firm.serve("next", &config, after).await;
-    pay_anew(&wallet, "asked").await;
     assert_eq!(asked["error"]["code"], "not_found", "{asked}");
-}
-
-/// Sends it until the wallet has a last word, or says that it will have none.
-pub async fn send_dated(wallet: &Service, id: &str, created_at: Option<Time>) -> Value {
-    let mut order = wallet.order(id, 7);
-    order["created_at"] = json!(created_at);
-    let is_over =
-        |it: &Value| it["final"] == true || is_sent_on(it) || it["error"]["code"] == "pruned";
-    wallet.until(Method::POST, "/v1/payments", &order, is_over).await
-}
-
-async fn pay_anew(wallet: &Service, id: &str) {
-    assert_eq!(send_dated(wallet, id, Some(Time::now())).await["status"], "saved");
-}
-
-pub fn is_sent_on(reply: &Value) -> bool {
-    reply["error"]["message"].as_str().is_some_and(|it| it.contains("the next head"))
+    pay_anew(&firm.serve_next(&config).await, "asked").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_head() {
-    let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
+async fn a_wallet_that_runs_on_in_the_old_head_ends_no_id_that_the_next_one_pays() {
+    let (firm, config, _) = firm_of_two_heads().await;
     let other = firm.serve("second", &firm.config, init).await;
     settle(&firm).await;
-    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
-    assert_eq!(send_dated(&other, "dated", before).await["code"], "head_settled");
-    let mut named = other.order("named", 7);
-    named["to"] = json!(firm.payee.named(firm.net.plan().manifests[0].head_id()));
-    assert!(is_sent_on(&other.call(Method::POST, "/v1/payments", &named).await));
-    let since = Some(Time::now());
-    let newer = send_dated(&other, "newer", since).await;
-    firm.process.stop().await.unwrap();
-
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let next = firm.serve("next", &config, after).await;
-    assert_eq!(send_dated(&next, "dated", before).await["code"], "head_settled");
-    assert_eq!(
-        next.call(Method::POST, "/v1/payments", &named).await["error"]["code"],
-        "bad_request"
-    );
-    assert_eq!(paid_in_next_head(&firm).await, 0);
-    assert!(is_sent_on(&newer), "it got an ending that the next head cannot know: {newer}");
-    assert_eq!(send_dated(&next, "newer", since).await["status"], "saved");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_journal_that_is_given_counts_and_nothing_is_paid_that_one_fails_later() {
-    let (firm, config, paid) = firm_of_two_heads().await;
-    let other = firm.serve("second", &firm.config, init).await;
-    firm.serve("behind", &firm.config, init).await.process.stop().await.unwrap();
-    other.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
-    settle(&firm).await;
-    for (wallet, id) in [(&*firm, "here"), (&other, "there")] {
-        assert_eq!(wallet.pay_old(id, 7).await["code"], "head_settled");
-        wallet.process.stop().await.unwrap();
+    let next = firm.serve_next(&config).await;
+    let since = Time(Time::now().0 + 1);
+    assert!(is_sent_on(&send_dated(&other, "newer", Some(since)).await));
+    for query in [String::new(), format!("?created_at={since}")] {
+        let path = format!("/v1/payments/newer/cancel{query}");
+        assert!(is_sent_on(&other.call(Method::POST, &path, &Value::Null).await));
     }
-    let all = ["first", "second", "behind"].map(|it| format!(" --after ../{it}/journal")).concat();
-    let after = |home: &Path| _ = run(home, &format!("wallet init{all}"));
-    let next = firm.serve("next", &config, after).await;
-    for id in ["here", "there"] {
-        assert_eq!(next.pay(id, 7).await["code"], "head_settled");
-    }
-    assert_eq!(next.pay("wage", 250).await["transfer"], paid["transfer"]);
-    assert_eq!(next.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
-
-    firm.crash().await;
-    assert_eq!(firm.pay_old("later", 7).await["code"], "head_settled");
-    assert_eq!(send_dated(&next, "later", None).await["error"]["code"], "pruned");
-    pay_anew(&next, "new").await;
-    assert_eq!(paid_in_next_head(&firm).await, 7);
+    assert_eq!(send_dated(&next, "newer", Some(since)).await["status"], "saved");
+    let mut named = next.order("named", 7);
+    (named["to"], named["created_at"]) = (json!(firm.payee.named(firm.head(0))), json!(since));
+    let reply = next.call(Method::POST, "/v1/payments", &named).await;
+    assert_eq!(reply["error"]["code"], "bad_request");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -271,33 +232,12 @@ async fn a_token_that_is_taken_away_after_the_settlement_works_nowhere() {
     let (path, scope) = ("/v1/sub-accounts/7/token", json!({ "scope": "pay" }));
     assert!(is_sent_on(&firm.call(Method::POST, path, &scope).await));
     firm.process.stop().await.unwrap();
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let next = firm.serve("next", &config, after).await;
+    let next = firm.serve_next(&config).await;
+    next.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
     assert_is_refused(&next, &made).await;
     next.until(Method::POST, path, &scope, |it| it["token"].is_string()).await;
     assert_eq!(
         next.call(Method::GET, "/v1/sub-accounts/7", &Value::Null).await["token_scope"],
         "pay"
     );
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_order_with_no_date_and_no_head_stays_failed_without_its_journal() {
-    let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
-    let other = firm.serve("second", &firm.config, init).await;
-    settle(&firm).await;
-    assert_eq!(firm.pay_old("late", 7).await["code"], "head_settled");
-    assert_eq!(other.pay_old("elsewhere", 7).await["code"], "head_settled");
-    firm.process.stop().await.unwrap();
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let next = firm.serve("next", &config, after).await;
-    for id in ["elsewhere", "new"] {
-        let error = &send_dated(&next, id, None).await["error"];
-        assert_eq!(error["code"], "pruned");
-        assert!(text(&error["message"]).contains("as `created_at`"), "{error}");
-    }
-    assert_eq!(send_dated(&next, "elsewhere", before).await["code"], "head_settled");
-    assert_eq!(paid_in_next_head(&firm).await, 0);
-    pay_anew(&next, "new").await;
-    assert_eq!(paid_in_next_head(&firm).await, 7);
 }

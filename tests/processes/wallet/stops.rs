@@ -41,14 +41,8 @@ async fn strays_in_the_cache_cost_nothing_and_what_the_store_cannot_open_is_set_
     assert_eq!(firm.pay("rent", 7).await, paid);
     assert_eq!(firm.status_when(|_| true).await["journal_damage"], json!([]));
 
-    firm.crash_and(|home| {
-        std::fs::create_dir(home.join("journal/cache/77.jnl")).unwrap();
-        let mut serve = std::process::Command::new(BINARY);
-        assert!(
-            !serve.current_dir(home).args(["wallet", "serve"]).output().unwrap().status.success()
-        );
-    })
-    .await;
+    firm.crash_and(|home| std::fs::remove_file(home.join("journal/cache/rows/contents")).unwrap())
+        .await;
     assert_eq!(firm.pay("rent", 7).await, paid);
     assert_ne!(firm.status_when(|_| true).await["journal_damage"], json!([]));
 }

@@ -6,17 +6,17 @@ use headwater_client::api::ErrorCode;
 use headwater_client::service::{Order, OrderStatus, WalletService};
 use headwater_devnet::MemberId;
 use headwater_files::read_key;
-use headwater_format::{Link, Output};
+use headwater_format::{Address, Link, Output, Rekey, SecretKey};
 use headwater_http::Token;
 use headwater_wallet::Time;
-use headwater_wallet::engine::{IdHash, Note, Unpaid};
+use headwater_wallet::engine::{IdHash, Note, Scope, Unpaid, Vouches};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{Firm, Service, init};
+use super::firm::{FUNDS, Firm, Service, init};
+use super::heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use super::liar::Lie;
 use super::lies::{firm_with_liar, pay};
-use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
 use crate::support::*;
 
 /// A payment takes the account's smallest entry.
@@ -124,12 +124,10 @@ async fn status_of_first_order_after_a_gap(is_own: bool) -> Value {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the first payment after a gap reads stopped")]
 async fn the_first_payment_after_a_gap_is_saved_at_any_member() {
-    assert_eq!(status_of_first_order_after_a_gap(true).await, "saved");
-    let status = status_of_first_order_after_a_gap(false).await;
-    assert!(status != "stopped", "known issue: the first payment after a gap reads stopped");
-    assert_eq!(status, "saved");
+    for is_own in [true, false] {
+        assert_eq!(status_of_first_order_after_a_gap(is_own).await, "saved");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -168,18 +166,15 @@ async fn the_partner_decides_an_id_that_has_read_stopped_behind_a_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
+async fn a_thief_in_the_next_head_gives_no_other_ending_to_an_id_that_has_failed() {
     let ((firm, mut config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
-    let other = firm.serve("second", &firm.config, init).await;
     settle(&firm).await;
-    for (wallet, id) in [(&*firm, "late"), (&other, "rent"), (&other, "water")] {
-        assert_eq!(send_dated(wallet, id, before).await["code"], "head_settled");
+    for id in ["rent", "water"] {
+        assert_eq!(send_dated(&firm, id, before).await["code"], "head_settled");
     }
-    firm.process.stop().await.unwrap();
     link_as_thief(&firm, NEXT, Note::Paid(IdHash::of("rent"))).await;
     link_as_thief(&firm, NEXT, Note::Unpaid(IdHash::of("water"), Unpaid::Cancelled)).await;
 
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
     let strangers = [
         json!({ "file": "../reader", "scope": "read" }),
         json!({ "file": "../shop", "scope": "pay", "accounts": [firm.account], "id_prefix": "shop:" }),
@@ -187,7 +182,7 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
     config["api"]["tokens"].as_array_mut().unwrap().extend(strangers);
     let token = |name| Token::create(&firm.folder.path().join(name)).unwrap();
     let strangers = ["reader", "shop"].map(token);
-    let mut next = firm.serve("next", &config, after).await;
+    let mut next = firm.serve_next(&config).await;
     assert_eq!(look(&next, "rent", None).await, "pruned");
     // Neither a date nor an order counts that comes with a token which could not have made the id.
     let (own, now) = (next.token.clone(), Time::now());
@@ -205,18 +200,60 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
     for id in ["rent", "water"] {
         assert_eq!(look(&next, id, None).await, "pruned");
         assert_eq!(send_dated(&next, id, None).await["error"]["code"], "pruned");
-        assert_eq!(look(&next, id, before).await, "head_settled");
-        assert_eq!(look(&next, id, None).await, "head_settled");
-        assert_eq!(send_dated(&next, id, before).await["code"], "head_settled");
-        assert_eq!(look(&next, id, None).await, "head_settled");
+        assert_eq!(look(&next, id, before).await, "stopped");
+        assert_eq!(send_dated(&next, id, before).await["status"], "stopped");
+        assert_eq!(look(&next, id, None).await, "stopped");
     }
 
     // A standby needs no date for what its partner has paid.
     assert_eq!(send_dated(&next, "new", Some(Time::now())).await["status"], "saved");
     config["partner"] = json!({ "url": *next.url.lock().unwrap(), "token_file": "../token" });
-    let standby = firm.serve("standby", &config, after).await;
+    let standby = firm.serve("standby", &config, |home| _ = run(home, &firm.init_after())).await;
     standby
         .until(Method::GET, "/v1/payments/new", &Value::Null, |it| it["status"] == "saved")
         .await;
-    assert_eq!(look(&standby, "rent", None).await, "pruned");
+    assert_eq!(look(&standby, "rent", before).await, "stopped");
+}
+
+/// The firm pays `rent`, which a book of `owner`'s has cancelled before. That book then joins.
+async fn after_a_join(firm: Firm, owner: &SecretKey) -> (Firm, Service) {
+    let (firm, key) = (firm.started().await, SecretKey::generate());
+    let (head, book) = (firm.head(0), Address::new(owner.public(), Some(key.public())));
+    let (of, mut last) = (Scope { head, account: book }, Default::default());
+    for note in [
+        Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL },
+        Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled),
+    ] {
+        let link = Link::new(book, book, note.bytes()).into_body(head, last, vec![], vec![]);
+        last = link.id();
+        firm.net.save(member(0), &link.sign([&key])).await.unwrap();
+    }
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+    let join = Rekey { account: book, key: None, book: Some(firm.account) };
+    firm.net.save(member(0), &join.into_body(head, 0).sign([owner])).await.unwrap();
+    link_as_thief(&firm, member(0), Note::Book { of, last: None }).await;
+    let new = firm.serve("new", &firm.config, |home| _ = run(home, "wallet init")).await;
+    (firm, new)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_ending_stays_when_a_thief_joins_a_book_of_its_own() {
+    let (_firm, new) = after_a_join(Firm::prepare(FUNDS).await, &SecretKey::generate()).await;
+    assert_eq!(look(&new, "rent", None).await, "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_journal_has_no_status_for_an_id_that_two_of_the_firms_books_have_ended() {
+    let firm = Firm::prepare(FUNDS).await;
+    let owner = read_key(Path::new(&firm.owner_key())).unwrap();
+    let (firm, new) = after_a_join(firm, &owner).await;
+    let paid = firm.pay("rent", 7).await;
+    assert_eq!(
+        (look(&new, "rent", None).await, &paid["status"]),
+        ("pruned".into(), &json!("saved"))
+    );
+    for reply in [new.submit("rent", 7).await, new.cancel("rent").await] {
+        assert!(text(&reply["error"]["message"]).contains(text(&paid["transfer"])), "{reply}");
+    }
+    assert_eq!(firm.received().await.len(), 1);
 }

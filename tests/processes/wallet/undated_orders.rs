@@ -1,7 +1,5 @@
 //! An order with no date fails at a settlement only if the wallet had it before.
 
-use std::path::Path;
-
 use headwater_client::api::ErrorCode;
 use headwater_client::service::{Order, WalletService};
 use headwater_devnet::wait_for;
@@ -10,7 +8,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::firm::{FUNDS, Firm};
-use super::next_heads::{firm_of_two_heads, is_sent_on, send_dated};
+use super::heads::{firm_of_two_heads, is_sent_on, send_dated};
 use crate::support::*;
 
 #[tokio::test]
@@ -23,10 +21,8 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
             .await;
         (id, made)
     };
-    let other = firm.serve("other", &firm.config, |home| _ = run(home, "wallet init")).await;
-    other.status_when(|it| it["role"] == "paying").await;
     firm.net.member(member(1)).kill();
-    let (before, also) = (submit("before").await, submit("also-before").await);
+    let before = submit("before").await;
     admin.set_block_ms(headwater_ledger_net::BY_HAND_BLOCK_MS).await.unwrap();
     firm.net.client(member(0)).unwrap().close(firm.head(0)).await.unwrap();
     let settling = || async {
@@ -36,31 +32,21 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
     let settled_ms = wait_for(None, settling).await.unwrap();
     let lead = settled_ms.saturating_sub(Time::now().0) + 1;
     tokio::time::sleep(std::time::Duration::from_millis(lead)).await;
-    let unknowing = submit("before-it-was-final").await;
-    admin.set_block_ms(200).await.unwrap();
+    let unknowing = ("before-it-was-final", Time::now());
+    firm.take_unknowingly(&[firm.order(unknowing.0, 7)]).await;
+    firm.come_back_late().await;
     assert_eq!(send_dated(&firm, before.0, None).await["code"], "head_settled");
     let later = [unknowing, ("after", Time::now())];
     for (id, _) in later {
         let reply = send_dated(&firm, id, None).await;
         assert!(is_sent_on(&reply), "{reply}");
     }
-    firm.process.stop().await.unwrap();
 
-    // This journal never saw the order.
-    other.stop_at_the_end().await;
-    let without =
-        |home: &Path| _ = run(home, "wallet init --after ../other/journal --credited desk");
-    let unknowing = firm.serve("unknowing", &config, without).await;
-    assert_eq!(send_dated(&unknowing, also.0, None).await["error"]["code"], "pruned");
-    assert_eq!(send_dated(&unknowing, also.0, Some(also.1)).await["code"], "head_settled");
-    unknowing.process.stop().await.unwrap();
-
-    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let next = firm.serve("next", &config, after).await;
-    assert_eq!(send_dated(&next, before.0, None).await["code"], "head_settled");
-    assert_eq!(send_dated(&next, before.0, Some(before.1)).await["code"], "head_settled");
-    for (id, made) in later {
-        assert_eq!(send_dated(&next, id, Some(made)).await["status"], "saved");
+    let next = firm.serve_next(&config).await;
+    for (id, made) in [before].into_iter().chain(later) {
+        for created_at in [None, Some(made)] {
+            assert_eq!(send_dated(&next, id, created_at).await["error"]["code"], "pruned");
+        }
     }
 }
 
@@ -106,10 +92,8 @@ async fn an_undated_order_that_came_after_the_settlement_ends_once_it_has_its_da
     let settled = Time(wait_for(None, settling).await.unwrap());
     let lead = settled.0.saturating_sub(Time::now().0) + 1;
     tokio::time::sleep(std::time::Duration::from_millis(lead)).await;
-    for id in ["early", "late"] {
-        assert_eq!(firm.submit(id, 7).await["status"], "pending");
-    }
-    admin.set_block_ms(200).await.unwrap();
+    firm.take_unknowingly(&["early", "late"].map(|id| firm.order(id, 7))).await;
+    firm.come_back_late().await;
     assert_eq!(firm.pay_old("old", 1).await["code"], "head_settled");
 
     let mut other = firm.order("late", 8);

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use super::firm::{FUNDS, Firm};
-use super::next_heads::{firm_of_two_heads, settle};
+use super::heads::firm_of_two_heads;
 use crate::support::*;
 
 #[tokio::test]
@@ -31,16 +31,12 @@ async fn init_takes_a_new_volume_and_can_be_run_before_each_start() {
 #[tokio::test]
 async fn a_second_init_succeeds_only_for_a_journal_that_has_what_it_asks_for() {
     let (firm, config, _) = firm_of_two_heads().await;
-    settle(&firm).await;
-    firm.stop_at_the_end().await;
+    firm.close(0).await;
     let prepare = |home: &Path| {
         for is_made in [true, false] {
-            assert_eq!(run(home, "wallet init --after ../first/journal")["made"], is_made);
+            assert_eq!(run(home, &firm.init_after())["made"], is_made);
         }
-        for more in ["--after ../standby/journal", "--credited desk"] {
-            let init = format!("wallet init --after ../first/journal {more}");
-            assert_fails(home, &init, "nothing shows");
-        }
+        assert_fails(home, &format!("wallet init --after-head {}", firm.head(1)), "nothing shows");
     };
     firm.serve("next", &config, prepare).await;
     fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();

@@ -99,7 +99,7 @@ class AccountReceipt(SavedHeader):
         self, manifest: Manifest, address: str, settled: Header | None = None
     ) -> tuple[int, Account]:
         """Returns the snapshot and the record, or raises `Invalid`. See `Receipt.verify`."""
-        own = self._verify_chain(manifest)
+        own = self._verify_chain(manifest, settled)
         record = self.account.verify(own, address)
         self._verify_saved(own, manifest, settled)
         return own.number, record

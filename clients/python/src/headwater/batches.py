@@ -8,7 +8,8 @@ from pydantic_core import PydanticSerializationError
 from .errors import ApiError, HeadwaterError, Invalid
 from .orders import Order, Refused, Report
 
-_BATCH_ORDERS = 1000
+# A request has as many orders as went before it, within these. Each costs the wait for a round.
+_LEAST_ORDERS, _MOST_ORDERS = 1000, 8000
 _PASSING_CODES = ("busy", "not_ready", "rate_limited")
 # A place in one request means nothing to a caller whose orders took several.
 _PLACE = re.compile(r"payments\[\d+\]")
@@ -31,8 +32,11 @@ class Rows:
 
     def open_batches(self, whole: bool) -> Iterator[list[int]]:
         left = [row for row in range(len(self._ids)) if whole or row not in self._ended]
-        size = max(len(left), 1) if whole else _BATCH_ORDERS
-        return (left[at : at + size] for at in range(0, len(left), size))
+        at = 0
+        while at < len(left):
+            size = len(left) if whole else min(max(at, _LEAST_ORDERS), _MOST_ORDERS)
+            yield left[at : at + size]
+            at += size
 
     def request_for(self, batch: list[int], whole: bool) -> bytes:
         self._sent.update(batch)

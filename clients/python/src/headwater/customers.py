@@ -53,7 +53,9 @@ class SubAccountToken(Model):
 
 
 class StatementLine(Model):
-    kind: Literal["deposit", "received", "moved", "paid", "withdrawn", "offered", "returned"]
+    kind: Literal[
+        "deposit", "received", "moved", "paid", "withdrawn", "offered", "returned", "paid_out"
+    ]
     amount: Amount
     balance: Amount | None
     id: str | None

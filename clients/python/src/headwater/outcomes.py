@@ -71,7 +71,7 @@ class Evidence:
         status, settled = self._ask(Status, "/v1/status"), self._trust.settled
         first, last, own_id = body.valid_from or 0, body.valid_until, body.id
         if settled is None and (last is None or status.snapshot_height <= last):
-            has_ended = status.condition == "settled"
+            has_ended = status.condition in ("settled", "paid_out")
             advice = "Give the client the `settled` header" if has_ended else _CANCEL
             raise Unproven(f"the transfer has not expired. {advice}")
         end = settled.hash if settled and settled.head == self._head else None

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from typing import Self
+from typing import Annotated, Self
 
 from pydantic import Field, model_validator
 
@@ -23,6 +23,8 @@ from .model import (
     Hex32,
     Model,
     Signature,
+    SparseModel,
+    Total,
 )
 from .transfer import MAX_WITHDRAWALS
 from .units import Unit
@@ -62,11 +64,38 @@ class HeadAsset(Unit):
     min_deposit: Amount
 
 
-class Amends(Model):
+class HeaderRef(Model):
+    number: U64
+    hash: Hex32
+
+
+class Beginning(Model):
+    after: HeaderRef
+    """The header on which the life before was settled."""
+    refunds: U64
+    refunded: dict[Annotated[int, Field(ge=0, lt=2**32)], Total]
+
+
+class Life(SparseModel):
+    """A stay ends one life of a head, and begins the next."""
+
+    begins: Beginning | None = None
+    continues: Hex32 | None = None
+
+    @model_validator(mode="after")
+    def _is_one_of_them(self) -> Self:
+        if (self.begins is None) == (self.continues is None):
+            raise ValueError("a manifest either begins a life or continues one")
+        return self
+
+
+class Amends(SparseModel):
     head: Hex32
     previous: Hex32
     edition: U32
     founders: tuple[Hex32, ...]
+    life: Life | None = None
+    """None in a head's first life."""
 
 
 class Manifest(Model):
@@ -84,7 +113,18 @@ class Manifest(Model):
     def _hashes_its_assets(self) -> Self:
         if (self.assets or self.amends) and self.version == wire.VERSION:
             raise ValueError("a manifest of version 1 has no assets, and amends nothing")
+        if (self.life is not None) != (self.version > wire.VERSION + 1):
+            raise ValueError("a manifest has version 3 if it is from after a stay, and only then")
         return self
+
+    @property
+    def life(self) -> Life | None:
+        return self.amends.life if self.amends else None
+
+    @property
+    def begins(self) -> Beginning | None:
+        """None unless a stay made this manifest."""
+        return self.life.begins if self.life else None
 
     def unit(self, code: str) -> Unit:
         """The head's asset with this code. Its `asset` is the number that calls take."""
@@ -95,7 +135,8 @@ class Manifest(Model):
     @property
     def hash(self) -> str:
         """What headers name. Its first 40 digits are the fingerprint."""
-        return wire.hash_of("head", wire.MANIFEST, {"amends": None} | self.model_dump())
+        fields = {"amends": None, "life": self.life and self.life.model_dump()} | self.model_dump()
+        return wire.hash_of("head", wire.MANIFEST, fields)
 
     @property
     def head_id(self) -> str:
@@ -121,7 +162,7 @@ class Manifest(Model):
 
     def check(self) -> None:
         """Raises `Invalid` unless the main ledger would open this head."""
-        fits = self.version == wire.VERSION + bool(self.assets or self.amends)
+        fits = self.version == wire.VERSION + bool(self.assets or self.amends) + bool(self.life)
         require(fits, "Version", "the manifest's version does not fit its fields")
         require(2 <= len(self.members) <= 16, "MemberCount", "a head has 2 to 16 members")
         self._check_assets()
@@ -196,7 +237,11 @@ def require_present(signers: Manifest, manifest: Manifest) -> None:
 def verify_signed(
     header: Header | PublicHeader, signatures: Sequence[str], manifest: Manifest
 ) -> None:
-    manifest = manifest.since(header)[0]
+    manifest, *later = manifest.since(header)
+    # A later life uses the numbers above the header on which this one has ended.
+    if last := next((it.begins.after for it in later if it.begins), None):
+        is_kept = header.number < last.number or header.hash == last.hash
+        require(is_kept, "Undone", "a stay has settled the head on an earlier snapshot")
     fits = len(signatures) == len(manifest.members)
     require(fits, "MemberCount", "it needs one signature for each member")
     digest, in_beat = header.hash, header.accounts is not None

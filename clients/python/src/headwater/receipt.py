@@ -46,11 +46,20 @@ class SavedHeader(SparseModel):
     later: tuple[HeaderLink, ...] | None = None
     holds: tuple[Hold, ...]
 
-    def _verify_chain(self, manifest: Manifest) -> Header | PublicHeader:
-        """Returns the snapshot's header, which a certificate vouches for."""
+    def _passes(self, settled: Header | int | None) -> bool:
+        """Whether its links lead through that header, as they do to a certificate after a stay."""
+        if not isinstance(settled, Header) or not self.links or isinstance(self.links[0], str):
+            return False
+        return any(it.hash == settled.hash for it in _follow(self.links[0], self.links[1:]))
+
+    def _verify_chain(
+        self, manifest: Manifest, settled: Header | int | None
+    ) -> Header | PublicHeader:
+        """Returns the snapshot's header, which a certificate or the settlement vouches for."""
         manifest.check()
         certified = self.certificate.header
-        verify_signed(certified, self.certificate.signatures, manifest)
+        if not self._passes(settled):
+            verify_signed(certified, self.certificate.signatures, manifest)
         own, *rest = *self.links, certified
         if isinstance(own, str):
             raise Invalid("Links", _NO_CHAIN)
@@ -60,6 +69,9 @@ class SavedHeader(SparseModel):
     def _verify_saved(
         self, own: Header | PublicHeader, manifest: Manifest, settled: Header | int | None
     ) -> None:
+        if self._passes(settled):
+            require(own.head == manifest.head_id, "OtherHead", "it is from another head")
+            return
         signers = self._savers(own, manifest, settled)
         # Former members can go on signing under their manifest.
         if self.descent and not signers.speaks_for(manifest):
@@ -105,7 +117,7 @@ class SavedHeader(SparseModel):
 class SnapshotReceipt(SavedHeader):
     def verify(self, manifest: Manifest, settled: Header | None) -> Header | PublicHeader:
         """Returns the header that it shows saved, or raises `Invalid`."""
-        own = self._verify_chain(manifest)
+        own = self._verify_chain(manifest, settled)
         self._verify_saved(own, manifest, settled)
         return own
 
@@ -128,7 +140,7 @@ class Receipt(SavedHeader):
         settled on, if you have seen that on the main ledger. For version 1, its number will do.
         """
         require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
-        own = self._verify_chain(manifest)
+        own = self._verify_chain(manifest, settled)
         is_its = self.transfer is None or self.transfer.id == self.id
         require(is_its, "Transfer", "the transfer that it shows does not have its id")
         leaf = self.id if self.salt is None else merkle.parent(self.salt, self.id)

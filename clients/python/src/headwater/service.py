@@ -1,4 +1,4 @@
-"""A firm's wallet service, which holds the keys and pays each id once. See docs/wallet.md."""
+"""A firm's wallet service, which holds the keys and pays each id once: docs/build/wallet.md."""
 
 import base64
 import hmac

@@ -5,7 +5,9 @@ from typing import Literal
 from .model import Amount, Hex32, Model, Total
 from .units import Unit
 
-Condition = Literal["recovering", "opening", "saving", "stalled", "halted", "closing", "settled"]
+Condition = Literal[
+    "recovering", "opening", "saving", "stalled", "halted", "closing", "settled", "paid_out"
+]
 
 
 class LedgerStatus(Model):
@@ -88,6 +90,25 @@ class Amendment(Model):
     waiting_for: tuple[int, ...]
     obstacle: str | None
     refuses_transfers: bool
+
+
+class StayList(Model):
+    stayers: tuple[int, ...]
+    ordered_by: tuple[int, ...]
+
+
+class Stay(Model):
+    lists: tuple[StayList, ...]
+    signed_by: tuple[int, ...]
+    obstacle: str | None
+    height: int | None
+
+
+class Life(Model):
+    stays: int
+    id: Hex32
+    first_snapshot: int
+    paid_out: tuple[Hex32, ...]
 
 
 class Unheard(Model):
@@ -206,6 +227,8 @@ class Status(Model):
     upgrade: Upgrade | None = None
     awaited_release: str | None = None
     amendment: Amendment | None = None
+    stay: Stay | None = None
+    life: Life | None = None
     close_held_by: str | None = None
     unheard: Unheard | None = None
     has_no_snapshot: bool | None = None

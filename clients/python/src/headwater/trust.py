@@ -62,7 +62,7 @@ class Trust:
         return self._of_feeds.setdefault(address.head, fresh)
 
     def check(self, verify: Callable[[Manifest], _Shown], deadline: float = math.inf) -> _Shown:
-        """Verifies under the known manifest, or under a later one that has all its head keys."""
+        """Verifies under the known manifest, or a later one of its life with all its head keys."""
         known = self.manifest(deadline)
         try:
             return verify(known)
@@ -73,13 +73,16 @@ class Trust:
         shown = call(self._nodes, Manifest, "/v1/manifest/newest", deadline=deadline)
         for at in range(len(known.earlier) + 1, len(shown.earlier) + 1):
             later = shown.through(at)
+            # A stay that a rollback has erased bears all its signatures too.
+            if later.begins:
+                break
             if later.head_id == known.head_id and later.speaks_for(known):
                 with suppress(Invalid):
                     return verify(later)
         raise Invalid(
             flaw.rule,
-            f"{flaw}. If a firm has left or replaced its keys, give the client the manifest that "
-            "`headwater amend fetch` writes",
+            f"{flaw}. After a stay, or if a firm has left or replaced its keys, give the client "
+            "the manifest that `headwater amend fetch` writes",
         )
 
 

@@ -98,6 +98,16 @@ _HEAD_ASSET = c.Struct(
     asset=U32, code=c.PascalString(U32, "utf8"), decimals=c.Byte, min_deposit=U64
 )
 _AMENDS = c.Struct(head=HASH, previous=HASH, edition=U32, founders=_list(KEY))
+_BEGINNING = c.Struct(
+    after=c.Struct(number=U64, hash=HASH),
+    refunds=U64,
+    refunded=c.ExprAdapter(
+        _list(c.Sequence(U32, U128)), lambda it, _: dict(it), lambda it, _: sorted(it.items())
+    ),
+)
+LIFE = c.Select(
+    c.Struct(c.Const(1, c.Byte), begins=_BEGINNING), c.Struct(c.Const(2, c.Byte), continues=HASH)
+)
 MANIFEST = c.Struct(
     version=c.Byte,
     ledger=HASH,
@@ -113,6 +123,7 @@ MANIFEST = c.Struct(
     members=_list(c.Struct(keys=MEMBER_KEYS, proofs=c.Array(3, SIGNATURE))),
     amends=c.If(c.this.version > 1, _option(_AMENDS)),
     assets=c.Default(c.If(c.this.version > 1, _list(_HEAD_ASSET)), ()),
+    life=c.Default(c.If(c.this.version > 2, LIFE), None),
 )
 _LAST_FIELDS: dict[str, Layout] = {
     "other_owners": c.Struct(total=U64, count=U64, root=HASH),

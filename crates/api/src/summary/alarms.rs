@@ -15,7 +15,7 @@ impl NodeStatus {
     /// The worst first.
     pub fn alarms(&self) -> Vec<Alarm> {
         let (status, troubles) = (&self.member, &self.history.troubles);
-        let group = status.group.as_ref().filter(|_| status.condition != Condition::Settled);
+        let group = status.group.as_ref().filter(|_| !status.condition.has_ended());
         let mut alarms = Vec::new();
         let mut add = |tone, brief, advice: &str| {
             alarms.push(Alarm { tone, brief, advice: advice.to_owned() });
@@ -26,11 +26,12 @@ impl NodeStatus {
         if status.is_released() {
             return alarms;
         }
+        self.stay_alarm().into_iter().for_each(|it| add(it.tone, it.brief, &it.advice));
         let is_closing = status.condition == Condition::Closing && !self.has_paid();
         if let Some(advice) = self.doubt_in_words().filter(|_| is_closing) {
             add(Tone::Bad, "it may lack the newest snapshot", &advice);
         }
-        if status.condition == Condition::Settled && status.obstacle.is_some() {
+        if status.condition.has_ended() && status.obstacle.is_some() {
             let advice = "This node may be unable to show the final snapshot: ask another.";
             add(Tone::Bad, "this node is held up", advice);
         }
@@ -164,8 +165,7 @@ impl NodeStatus {
 
     pub(super) fn has_lost_ledger(&self) -> bool {
         let status = &self.member;
-        status.condition != Condition::Settled
-            && status.ledger.as_ref().is_none_or(|ledger| ledger.is_lost)
+        !status.condition.has_ended() && status.ledger.as_ref().is_none_or(|ledger| ledger.is_lost)
     }
 
     fn ledger_advice(&self) -> String {

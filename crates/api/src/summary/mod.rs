@@ -2,6 +2,7 @@
 
 mod alarms;
 mod situation;
+mod stays;
 mod words;
 
 use serde::Serialize;
@@ -85,6 +86,7 @@ impl NodeStatus {
             _ => format!("{title}: {}", causes.join("; ")),
         };
         let sentences = (self.who_closed().into_iter().chain([self.meaning()]))
+            .chain(self.stay_in_words())
             .chain(alarms.iter().map(|alarm| alarm.advice.clone()))
             .chain(self.debts())
             .chain(self.asides())
@@ -135,8 +137,7 @@ impl NodeStatus {
     /// A group's node that has no leader to speak for. Another node may know better.
     pub fn is_out_of_touch(&self) -> bool {
         let takes_part = |role| matches!(role, NodeRole::Leader | NodeRole::Follower);
-        let group =
-            self.member.group.as_ref().filter(|_| self.member.condition != Condition::Settled);
+        let group = self.member.group.as_ref().filter(|_| !self.member.condition.has_ended());
         group.is_some_and(|group| !takes_part(group.role)) || self.lacks_leader()
     }
 
@@ -177,6 +178,19 @@ impl NodeStatus {
                 return format!("This member has stopped signing: {why}.");
             }
             Situation::Closing => "The head takes no more transfers. The main ledger will pay out.",
+            Situation::Staying => {
+                "The head takes no transfers now. It goes on after the window, if every stayer has \
+                 ordered the same by then."
+            }
+            Situation::LeftOut => {
+                "The main ledger has paid this firm, and the head goes on without it. This node \
+                 shows only what was saved before."
+            }
+            Situation::PaidOut if status.stay.is_some() => {
+                "The main ledger has paid this firm in a stay. Keep this node running until it shows \
+                 “Left out of a stay”: that block must be final, and this node must have the last \
+                 snapshot."
+            }
             Situation::PaidOut => {
                 "The main ledger has paid the members. Keep this node running until it shows \
                  “Settled”: that block must be final, and this node must have the last snapshot."
@@ -339,7 +353,11 @@ impl NodeStatus {
             (Some(blocks), _) => (
                 Tone::Warn,
                 format!("The contest window ends in {}", left(blocks)),
-                format!("{} Congested blocks do not count.", self.who_must_guard()),
+                format!(
+                    "{} Congested blocks do not count.{}",
+                    self.who_must_guard(),
+                    self.way_on()
+                ),
             ),
             (None, Some(_)) if status.condition == Condition::Closing => return None,
             (None, Some((member, blocks))) if member == status.member => (
@@ -363,6 +381,13 @@ impl NodeStatus {
             (None, None) => return None,
         };
         Some(Countdown { tone, title, note })
+    }
+
+    fn way_on(&self) -> &'static str {
+        match self.member.stay.is_none() && self.member.membership == Membership::Member {
+            true => " The head goes on if over half of the members run `headwater stay` by then.",
+            false => "",
+        }
     }
 
     fn who_must_guard(&self) -> &'static str {

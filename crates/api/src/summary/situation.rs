@@ -22,8 +22,12 @@ pub enum Situation {
     Stopped,
     Halted,
     Closing,
+    /// It is closing, and its operator has ordered a stay.
+    Staying,
     PaidOut,
     Settled,
+    /// By a stay that is final.
+    LeftOut,
     Joining,
     Leaving,
     Left,
@@ -47,7 +51,7 @@ impl Situation {
         match self {
             Self::Saving => Tone::Good,
             Self::Stalled | Self::Stopped | Self::Halted => Tone::Bad,
-            Self::PaidOut | Self::Settled | Self::Left => Tone::Plain,
+            Self::PaidOut | Self::Settled | Self::LeftOut | Self::Left => Tone::Plain,
             _ => Tone::Warn,
         }
     }
@@ -65,7 +69,9 @@ impl Situation {
             Self::Stopped => "Stopped",
             Self::Halted => "Halted",
             Self::Closing => "Closing",
+            Self::Staying => "Closing for a stay",
             Self::PaidOut => "Paid out",
+            Self::LeftOut => "Left out of a stay",
             Self::Settled => "Settled",
             Self::Joining => "Joining",
             Self::Leaving => "Leaving the head",
@@ -82,13 +88,17 @@ impl Status {
     /// A limited token sees no group, and is told only whether that has a leader.
     pub(super) fn situation_with(&self, is_leaderless: bool) -> Situation {
         let is_refusing = self.amendment.as_ref().is_some_and(|it| it.refuses_transfers);
+        let mut lists = self.stay.iter().flat_map(|it| &it.lists);
+        let is_staying = lists.any(|it| it.ordered_by.contains(&self.member));
         let is_slow = self.slowness.is_some();
         match (self.membership, self.condition) {
             (Membership::Left, _) if self.is_released() => Situation::Left,
             (Membership::Left, _) => Situation::Leaving,
             (Membership::Joining, Condition::Recovering) => Situation::Joining,
             (_, Condition::Settled) => Situation::Settled,
+            (_, Condition::PaidOut) => Situation::LeftOut,
             _ if self.has_paid() => Situation::PaidOut,
+            (_, Condition::Closing) if is_staying => Situation::Staying,
             (_, Condition::Closing) => Situation::Closing,
             (_, Condition::Halted) => Situation::Halted,
             _ if is_leaderless && !self.is_retired() => Situation::Stopped,

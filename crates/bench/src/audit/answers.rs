@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
+
 use super::model::Model;
+use super::stays::{owner_left_us, payee_left_us};
 use super::{Breaches, Case, Findings};
-use crate::history::{NEVER, Verdict};
+use crate::history::{Heard, NEVER, Verdict};
 use crate::plan::Kind;
 use crate::workload::micros;
 
 pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings: &mut Findings) {
     saved(case, model, breaches, findings);
     rejected(case, model, breaches);
-    rivals(case, breaches);
+    rivals(case, model, breaches);
     owed(case, breaches);
     expected(case, findings);
 }
@@ -36,6 +39,10 @@ fn saved(case: Case, model: &Model, breaches: &mut Breaches, findings: &mut Find
 fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
     let head = case.head;
     let took_effect = |step: usize| model.applied_in[step] != 0 || head.traces[step].is_saved();
+    let is_barred = |it: &&Heard| {
+        matches!(it.verdict, Verdict::PayeeLeft | Verdict::OwnerLeft | Verdict::InputNeverMade)
+    };
+    let barred: HashSet<_> = head.heard.iter().filter(is_barred).map(|it| it.step).collect();
     for heard in &head.heard {
         let step = heard.step as usize;
         let kind = head.plan.steps[step].kind;
@@ -44,6 +51,12 @@ fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
             (Verdict::Spent, Kind::Rival) => took_effect(step - 1),
             (Verdict::Spent | Verdict::Faulty, _) => kind.is_bad(),
             (Verdict::TooLate, _) => head.settled_number().is_some(),
+            // If it should have been saved before the stay, that misses a limit.
+            (Verdict::PayeeLeft, _) => payee_left_us(case, step) <= heard.at_us,
+            (Verdict::OwnerLeft, _) => owner_left_us(case, model, step) <= heard.at_us,
+            (Verdict::InputNeverMade, _) => {
+                head.plan.parents(step).any(|it| barred.contains(&(it as u32)))
+            }
             _ => continue,
         };
         if took_effect(step) || !has_cause {
@@ -55,14 +68,17 @@ fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
     }
 }
 
-fn rivals(case: Case, breaches: &mut Breaches) {
+fn rivals(case: Case, model: &Model, breaches: &mut Breaches) {
     let (head, until_us) = (case.head, micros(case.workload.expect.saved_until_s));
     for step in head.plan.steps_of(Kind::Contested) {
         let pair = &head.traces[step..=step + 1];
         let winners = pair.iter().filter(|trace| trace.is_saved()).count();
         // Under overload the driver may never send a pair. That only misses a limit.
         let were_sent = pair.iter().all(|trace| trace.sent_us != NEVER);
-        if winners == 2 || winners == 0 && were_sent && head.plan.steps[step].due_us < until_us {
+        let is_barred = |it| payee_left_us(case, it).min(owner_left_us(case, model, it)) != NEVER;
+        let is_due =
+            || head.plan.steps[step].due_us < until_us && !(step..=step + 1).all(is_barred);
+        if winners == 2 || winners == 0 && were_sent && is_due() {
             let name = case.name(step);
             breaches.add(4, format_args!("of {name} and its rival, {winners} were saved"));
         }
@@ -110,7 +126,7 @@ fn expected(case: Case, findings: &mut Findings) {
             Kind::Contested => !head.traces[step + 1].is_saved(),
             kind => matches!(kind, Kind::Payment | Kind::Chained | Kind::Withdrawal),
         };
-        is_owed && plan.steps[step].due_us < micros(until_s)
+        is_owed && plan.steps[step].due_us < micros(until_s) && !case.is_at_stake(step)
     });
     report("of the last transfers through each member were not saved", &|step| {
         let firm = head.manifest.founders()[plan.member(step)];

@@ -9,14 +9,19 @@ use crate::workload::{Ending, Fault};
 
 pub(super) fn check(case: Case, model: &Model, summary: &mut HeadSummary, findings: &mut Findings) {
     let (head, expect) = (case.head, &case.workload.expect);
-    let faults = || case.workload.faults_of(head.head);
-    let asked_us = faults().filter(|fault| fault.kind.asks_to_close()).map(Fault::at_us).min();
+    let stops = case.workload.last_stops(head.head);
+    let asked_us = stops.filter(|fault| fault.kind.asks_to_close()).map(Fault::at_us).min();
     let cut_us = case.workload.stops_us(head.head);
     let cut_height = cut_us.map_or(head.ledger.height, |at_us| case.history.height_at(at_us));
-    funding(case, model, cut_height, summary, findings);
+    let known_us = known_saved_us(case);
+    let mut stops = super::stays::deadlines(case, &known_us, summary, findings);
+    stops.push((cut_height, u64::MAX));
+    funding(case, model, (&stops, &known_us), summary, findings);
 
     // With no request from the workload, a member's own decision after a stall is the request.
-    let closing_us = head.probes.iter().find(|probe| probe.says_closing).map(|probe| probe.at_us);
+    let began = head.manifest.stays().next_back().map_or(0, |it| it.1.first_signed());
+    let closing = head.probes.iter().find(|probe| probe.says_closing && probe.signed >= began);
+    let closing_us = closing.map(|probe| probe.at_us);
     let asked_height = asked_us.or(closing_us).map(|at_us| case.history.height_at(at_us));
     let span = head.ledger.settled_height().zip(asked_height);
     summary.exit_blocks = span.map(|(settled, asked)| settled.saturating_sub(asked));
@@ -37,16 +42,15 @@ pub(super) fn check(case: Case, model: &Model, summary: &mut HeadSummary, findin
     }
 }
 
-/// Only what was made at least the limit before `cut_height` is held to it.
+/// What was made less than the limit before one of the `stops`, or during one, is not held to it.
 fn funding(
     case: Case,
     model: &Model,
-    cut_height: u64,
+    (stops, known_us): (&[(u64, u64)], &[u64]),
     summary: &mut HeadSummary,
     findings: &mut Findings,
 ) {
     let (head, most) = (case.head, case.workload.expect.max_funding_blocks);
-    let known_us = known_saved_us(case);
     let deposits = head
         .ledger
         .deposits
@@ -68,7 +72,8 @@ fn funding(
         let mut worst = None;
         for (step, made_height, done_height) in made {
             let blocks = done_height.map(|height| height.saturating_sub(made_height));
-            if made_height.saturating_add(most) <= cut_height {
+            if stops.iter().all(|it| made_height.saturating_add(most) <= it.0 || made_height > it.1)
+            {
                 worst = worst.max(blocks);
                 late.extend(blocks.is_none_or(|blocks| blocks > most).then_some((step, blocks)));
             }

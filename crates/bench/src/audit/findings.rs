@@ -30,6 +30,9 @@ pub struct HeadSummary {
     pub deposit_blocks: Option<u64>,
     pub withdrawal_blocks: Option<u64>,
     pub exit_blocks: Option<u64>,
+    /// From the orders of its slowest stay until it saved again.
+    #[serde(default)]
+    pub stay_blocks: Option<u64>,
     /// The ledger's tip at the first close request.
     pub close_height: Option<u64>,
     /// Of other owners, once the head has settled.

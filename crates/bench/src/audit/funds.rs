@@ -10,11 +10,15 @@ use super::{Breaches, Case, Findings};
 use crate::history::{Fate, PaidFor, Payout};
 
 /// The payouts that no check has accounted for yet. A member has one in each asset.
-struct Unexplained(HashMap<(PaidFor, Option<Asset>), Payout>);
+pub(super) struct Unexplained(HashMap<(PaidFor, Option<Asset>), Payout>);
 
 impl Unexplained {
-    fn take(&mut self, reason: PaidFor) -> Option<Entry> {
+    pub fn take(&mut self, reason: PaidFor) -> Option<Entry> {
         self.0.remove(&(reason, None)).map(|payout| payout.entry)
+    }
+
+    pub fn take_in(&mut self, reason: PaidFor, asset: Asset) -> Option<Entry> {
+        self.0.remove(&(reason, Some(asset))).map(|payout| payout.entry)
     }
 }
 
@@ -22,7 +26,8 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     let head = case.head;
     let mut paid = Unexplained(HashMap::default());
     for payout in &head.ledger.payouts {
-        let asset = matches!(payout.reason, PaidFor::Member { .. }).then_some(payout.entry.asset);
+        let is_members = matches!(payout.reason, PaidFor::Member { .. } | PaidFor::LeftOut { .. });
+        let asset = is_members.then_some(payout.entry.asset);
         if paid.0.insert((payout.reason, asset), *payout).is_some() {
             breaches.add(7, format_args!("{:?} was paid twice", payout.reason));
         }
@@ -32,7 +37,7 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     }
     let assets = head.manifest.units().into_iter().map(|it| it.asset);
     assets.clone().for_each(|asset| conservation(case, asset, breaches));
-    deposits(case, &mut paid, breaches);
+    deposits(case, model, &mut paid, breaches);
     let (fetched, on_ledger) = (head.snapshots.len() as u64, head.ledger.head.certificate.number());
     if fetched < on_ledger && (head.settled_number().is_some() || case.survivors().is_empty()) {
         let gap = format!("no member gave snapshots {} to {on_ledger}", fetched + 1);
@@ -46,6 +51,7 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     withdrawals(case, model, &mut paid, breaches);
     assets.for_each(|asset| members(case, model, asset, &mut paid, breaches));
     owners(case, model, &mut paid, breaches);
+    super::stays::payouts(case, model, &mut paid, breaches);
     for (reason, _) in paid.0.keys() {
         breaches.add(6, format_args!("the ledger paid {reason:?}, which was not owed"));
     }
@@ -71,12 +77,13 @@ fn conservation(case: Case, asset: Asset, breaches: &mut Breaches) {
     }
 }
 
-fn deposits(case: Case, paid: &mut Unexplained, breaches: &mut Breaches) {
+fn deposits(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Breaches) {
     let (head, ledger) = (case.head, &case.head.ledger);
     let credited = ledger.head.certificate.header.deposits.count;
     for deposit in &ledger.deposits {
         let is_refund_due = match deposit.fate {
             Fate::Refunded => true,
+            Fate::Absorbed { number } if model.refunded.contains(&number) => true,
             Fate::Absorbed { number } => head.settled_number().is_some() && number >= credited,
             _ => false,
         };
@@ -130,7 +137,7 @@ fn members(
     let manifest = case.head.manifest.at(case.head.ledger.head.certificate.header.edition());
     for (member, card) in manifest.members.iter().enumerate() {
         let founder = case.head.manifest.first().member_funded_by(&card.keys.funds);
-        let got = paid.0.remove(&(PaidFor::Member { member }, Some(asset))).map(|it| it.entry);
+        let got = paid.take_in(PaidFor::Member { member }, asset);
         let (amount, due) = (
             got.map_or(0, |entry| entry.amount),
             founder.map_or(0, |it| model.totals.member(it, asset)),

@@ -6,6 +6,7 @@ mod deadlines;
 mod findings;
 mod funds;
 mod model;
+mod stays;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use rayon::prelude::*;
 pub use findings::*;
 
 use crate::history::{HeadHistory, History};
-use crate::plan::Kind;
+use crate::plan::{Kind, Stakes};
 use crate::workload::Workload;
 
 /// Further breaches of a rule in one head are only counted.
@@ -30,6 +31,7 @@ struct Case<'a> {
     workload: &'a Workload,
     history: &'a History,
     head: &'a HeadHistory,
+    stakes: &'a Stakes,
 }
 
 #[derive(Default)]
@@ -66,8 +68,10 @@ pub fn audit(history: &History) -> anyhow::Result<Findings> {
         );
     }
     let mut findings = Findings::new(history.run.clone(), history.host.clone());
-    let cases = history.heads.par_iter().map(|head| Case { workload, history, head });
-    for head in cases.map(audit_head).collect::<Vec<_>>() {
+    let of_head = |head: &HeadHistory| {
+        audit_head(Case { workload, history, head, stakes: &Stakes::new(workload, head.head) })
+    };
+    for head in history.heads.par_iter().map(of_head).collect::<Vec<_>>() {
         findings.absorb(head);
     }
     findings.violations.extend(blocks(workload, history).lines("ledger"));
@@ -140,6 +144,11 @@ impl Case<'_> {
         let planned = &self.head.plan.steps[step];
         let (kind, due_s) = (planned.kind, planned.due_us as f64 / 1e6);
         format!("{} ({kind:?}, due at {due_s:.3} s)", self.head.ids[step])
+    }
+
+    /// Whether a stay may keep it from being saved.
+    fn is_at_stake(&self, step: usize) -> bool {
+        self.stakes.has_step(&self.head.plan, step)
     }
 
     fn survivors(&self) -> Vec<usize> {

@@ -1,7 +1,7 @@
 //! Gives the reference model each snapshot's transfers as planned, and compares totals.
 
 use foldhash::HashMap;
-use headwater_format::{Asset, Header, HeaderVersion, Manifest, TransferId};
+use headwater_format::{Asset, Beginning, Header, HeaderVersion, Manifest, TransferId};
 use headwater_model::{Owner, Totals};
 use rayon::prelude::*;
 
@@ -17,6 +17,12 @@ pub(super) struct Model {
     pub totals: Totals<u32>,
     /// The steps of the withdrawals, by number.
     pub withdrawals: Vec<usize>,
+    /// The totals on which each stay ended a life.
+    pub at_stays: Vec<Totals<u32>>,
+    /// For each coin that one of them paid out, its number.
+    pub paid_out_by: HashMap<u32, usize>,
+    /// The numbers of the deposits that those had yet to credit.
+    pub refunded: Vec<u64>,
     credited_count: u64,
     unspent: Vec<bool>,
 }
@@ -30,6 +36,9 @@ impl Model {
             balances: vec![0; plan.keys.len()],
             totals: Totals::new(head.manifest.first().members.len()),
             withdrawals: Vec::new(),
+            at_stays: Vec::new(),
+            paid_out_by: HashMap::default(),
+            refunded: Vec::new(),
             credited_count: 0,
             unspent: vec![false; plan.coins.len()],
         };
@@ -49,6 +58,9 @@ impl Model {
             (1..=head.settled_number().unwrap_or(u64::MAX)).zip(&head.snapshots)
         {
             let header = &snapshot.certificate.header;
+            if let Some(stay) = head.manifest.stays().find(|it| it.1.after.number + 1 == number) {
+                model.pay_out(head, stay);
+            }
             model.credit(case, &deposits, number, header.deposits.count, breaches);
             let moved = head.wallets.as_ref().and_then(|it| it.rounds.get(number as usize - 1));
             let mut of_wallets = moved.map_or(0, |it| it.transfers);
@@ -79,6 +91,31 @@ impl Model {
             }
         }
         model
+    }
+
+    /// Founders keep their places in the model, and those that are left out have nothing.
+    fn pay_out(&mut self, head: &HeadHistory, (next, beginning): (&Manifest, &Beginning)) {
+        self.at_stays.push(self.totals.clone());
+        let (plan, founders) = (&head.plan, head.manifest.founders());
+        let stays = Vec::from_iter(founders.iter().map(|it| next.member_funded_by(it).is_some()));
+        for founder in (0..stays.len()).filter(|&it| !stays[it]) {
+            for asset in next.units().iter().map(|it| it.asset) {
+                if let total @ 1.. = self.totals.member(founder, asset) {
+                    self.totals.take(Owner::Member(founder), (asset, total));
+                }
+            }
+        }
+        self.totals.pay_out(&Vec::from_iter((0..stays.len()).map(Some)), beginning);
+        let is_kept = |key: u32| plan.keys[key as usize].member().is_some_and(|it| stays[it]);
+        for (number, _) in (0..).zip(&plan.coins).filter(|it| !is_kept(it.1.key)) {
+            if std::mem::take(&mut self.unspent[number as usize]) {
+                self.paid_out_by.insert(number, self.at_stays.len() - 1);
+            }
+        }
+        (0..).zip(&mut self.balances).filter(|it| !is_kept(it.0)).for_each(|it| *it.1 = 0);
+        let numbers = self.credited_count..self.credited_count.saturating_add(beginning.refunds);
+        self.refunded.extend(numbers.clone().take(head.ledger.deposits.len()));
+        self.credited_count = numbers.end;
     }
 
     /// The header as it would be had the members never changed. A workload pays no firm that joins.

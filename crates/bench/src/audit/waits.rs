@@ -46,7 +46,7 @@ pub(super) fn measure(case: Case, summary: &mut HeadSummary, findings: &mut Find
         let tally = &mut tallies[phase_due(due_us)];
         tally.offered += 1;
         tally.unsaved += u64::from(saved_us == NEVER);
-        let is_doomed = saved_us == NEVER && due_us >= doomed_from_us;
+        let is_doomed = saved_us == NEVER && (due_us >= doomed_from_us || case.is_at_stake(step));
         if !is_doomed && !windows.iter().any(|window| window.span_us.contains(&due_us)) {
             tally.waits.record(wait_us);
         }
@@ -135,7 +135,9 @@ fn recovery(case: Case, window: &Window, findings: &mut Findings) {
     let mut recovery = Recovery { faults: window.faults.clone(), ..Recovery::default() };
     let (mut first_late, mut last_saved_us) = (None, window.end_us);
     for (step, saved_us) in offered(case) {
-        if !(window.span_us.start..window.end_us).contains(&plan.steps[step].due_us) {
+        if !(window.span_us.start..window.end_us).contains(&plan.steps[step].due_us)
+            || (saved_us == NEVER && case.is_at_stake(step))
+        {
             continue;
         }
         // One that is held for a refused transfer cannot be saved before it.

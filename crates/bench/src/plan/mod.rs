@@ -5,6 +5,7 @@
 mod draws;
 mod load;
 mod purses;
+mod stakes;
 mod traffic;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use headwater_format::Asset;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use rayon::prelude::*;
 
+pub use self::stakes::Stakes;
 use crate::workload::Workload;
 
 /// One connection carries at most about this many transfers a second, so no task is the limit.

@@ -39,15 +39,15 @@ impl Purses {
         coins.push_back((coin, ripe_ms));
     }
 
-    /// Takes up to `count` of the oldest ripe coins of one of `member`'s keys.
+    /// Takes up to `count` of the oldest ripe coins of one of `member`'s keys that `may_pay`.
     pub fn take(
         &mut self,
         draws: &mut Draws,
-        member: usize,
+        (member, may_pay): (usize, impl Fn(u32) -> bool),
         count: usize,
         now_us: u64,
     ) -> Option<Vec<u32>> {
-        let key = self.payer(draws, member, now_us)?;
+        let key = self.payer(draws, member, may_pay, now_us)?;
         let mut taken = Vec::with_capacity(count);
         while taken.len() < count && self.can_pay(key, now_us) {
             let coins = &mut self.coins[key as usize];
@@ -57,7 +57,13 @@ impl Purses {
         Some(taken)
     }
 
-    fn payer(&mut self, draws: &mut Draws, member: usize, now_us: u64) -> Option<u32> {
+    fn payer(
+        &mut self,
+        draws: &mut Draws,
+        member: usize,
+        may_pay: impl Fn(u32) -> bool,
+        now_us: u64,
+    ) -> Option<u32> {
         let Sweep { offset, dry_until_us } = self.sweeps[member];
         if now_us < dry_until_us {
             return None;
@@ -65,11 +71,11 @@ impl Purses {
         let keys = draws.keys(member);
         let count = keys.len() as u32;
         let mut drawn = (0..PAYER_DRAWS).map(|_| draws.payer(member));
-        if let Some(key) = drawn.find(|&key| self.can_pay(key, now_us)) {
+        if let Some(key) = drawn.find(|&key| self.can_pay(key, now_us) && may_pay(key)) {
             return Some(key);
         }
         let mut swept = (0..count).map(|step| keys.start + (offset + step) % count);
-        let found = swept.find(|&key| self.can_pay(key, now_us));
+        let found = swept.find(|&key| self.can_pay(key, now_us) && may_pay(key));
         match found {
             Some(key) => self.sweeps[member].offset = key - keys.start,
             None => self.sweeps[member].dry_until_us = now_us + DRY_SPELL_US,

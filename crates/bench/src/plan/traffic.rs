@@ -10,7 +10,7 @@ use rand_distr::Exp1;
 use super::draws::Draws;
 use super::load::Loaded;
 use super::purses::Purses;
-use super::{Duplicate, Kind, Plan, Slot};
+use super::{Duplicate, Kind, Plan, Slot, Stakes};
 use crate::workload::{Ending, Phase, Traffic, Workload, micros};
 
 /// An output is spent no sooner than this after its transfer was due, chains aside.
@@ -18,6 +18,8 @@ const RIPENING_US: u64 = 1_000_000;
 const CHAIN_GAP_US: u64 = 1_000;
 const MAX_DUPLICATE_DELAY_US: u64 = 10_000_000;
 const DRAWS_PER_DEPOSIT: usize = 100;
+/// Of the chains near a loss, those that pay no heed to it.
+const HEEDLESS_SHARE: f64 = 0.5;
 const BAD_KINDS: [Kind; 4] =
     [Kind::BadSignature, Kind::WrongKey, Kind::Overspend, Kind::UnknownInput];
 
@@ -32,6 +34,9 @@ struct Planner<'a> {
     /// The mean number of transfers in a chain, counting a lone transfer as a chain of one.
     chain_length: f64,
     bad_count: usize,
+    stakes: Stakes,
+    /// What is drawn keeps clear of all that is at stake at this time.
+    wary_at_us: u64,
 }
 
 /// A phase's shapes.
@@ -54,8 +59,19 @@ pub(super) fn add(
         .flatten()
         .for_each(|coin| purses.put(plan.coins[coin as usize].key, coin, 0));
     let (link_chance, chain_length) = chain_odds(traffic);
-    let mut planner =
-        Planner { plan, draws, purses, traffic, members, link_chance, chain_length, bad_count: 0 };
+    let (stakes, bad_count, wary_at_us) = (Stakes::new(workload, head), 0, 0);
+    let mut planner = Planner {
+        plan,
+        draws,
+        purses,
+        traffic,
+        members,
+        link_chance,
+        chain_length,
+        bad_count,
+        stakes,
+        wary_at_us,
+    };
     for (phase, span) in workload.phase_spans_us() {
         planner.phase(phase, span, group.rate_scale)?;
     }
@@ -115,7 +131,7 @@ impl Planner<'_> {
     }
 
     fn funding(&mut self, kind: Kind, due_us: u64) {
-        let member = self.draws.member();
+        let member = self.member_at(due_us);
         let at = Slot { due_us, line: self.draws.line(member) };
         if kind == Kind::Deposit {
             let output = (
@@ -130,7 +146,10 @@ impl Planner<'_> {
     }
 
     fn clump(&mut self, shapes: &Shapes, due_us: u64) {
-        let member = self.draws.member();
+        if self.stakes.is_near_a_loss(due_us) && self.draws.chance(HEEDLESS_SHARE) {
+            self.heedless_payment(shapes, due_us);
+        }
+        let member = self.member_at(due_us);
         let home = self.draws.line(member);
         loop {
             let away = self.draws.chance(self.traffic.away_share);
@@ -139,6 +158,30 @@ impl Planner<'_> {
             if self.draws.chance(1.0 / self.traffic.burst) {
                 return;
             }
+        }
+    }
+
+    /// From here on it keeps clear of what is at stake, also for a chain's last link.
+    fn member_at(&mut self, due_us: u64) -> usize {
+        self.wary_at_us = due_us + RIPENING_US;
+        loop {
+            let member = self.draws.member();
+            if !self.stakes.has_member(member, self.wary_at_us) {
+                return member;
+            }
+        }
+    }
+
+    /// It may pay a firm that is lost, spend what a stay pays out, or go through the lost node.
+    fn heedless_payment(&mut self, shapes: &Shapes, due_us: u64) {
+        self.wary_at_us = 0;
+        let (member, (input_count, output_count)) = (self.draws.member(), self.shape(shapes));
+        let at = Slot { due_us, line: self.draws.line(member) };
+        let Some(inputs) = self.take(member, input_count, due_us) else { return };
+        let outputs = self.outputs(&inputs, output_count);
+        let step = self.plan.push(Kind::Payment, at, &inputs, &outputs);
+        if !self.stakes.has_step(self.plan, step) {
+            self.keep(self.plan.outputs(step), at);
         }
     }
 
@@ -170,6 +213,10 @@ impl Planner<'_> {
         let mut made = self.send(Kind::Payment, at, &inputs, &outputs);
         for _ in 1..length {
             let link = [made.end as u32 - 1];
+            let payer = self.plan.keys[self.plan.coins[link[0] as usize].key as usize];
+            if self.stakes.has_payer(payer, self.wary_at_us) {
+                break;
+            }
             self.keep(made.start..made.end - 1, at);
             at.due_us += CHAIN_GAP_US;
             let (_, output_count) = self.shape(shapes);
@@ -213,7 +260,10 @@ impl Planner<'_> {
     /// Spends from `member`, or from the next member that has anything.
     fn take(&mut self, member: usize, count: usize, now_us: u64) -> Option<Vec<u32>> {
         let mut members = (member..self.members).chain(0..member);
-        let taken = members.find_map(|from| self.purses.take(&mut self.draws, from, count, now_us));
+        let may_pay =
+            |key: u32| !self.stakes.has_payer(self.plan.keys[key as usize], self.wary_at_us);
+        let taken = members
+            .find_map(|from| self.purses.take(&mut self.draws, (from, may_pay), count, now_us));
         self.plan.unfunded += u64::from(taken.is_none());
         taken
     }
@@ -245,7 +295,8 @@ impl Planner<'_> {
     fn key_in(&mut self, asset: Asset, draw: impl Fn(&mut Draws) -> u32) -> u32 {
         loop {
             let key = draw(&mut self.draws);
-            if self.plan.asset_of_key(key) == asset {
+            let is_lost = self.stakes.has_payee(self.plan.keys[key as usize], self.wary_at_us);
+            if self.plan.asset_of_key(key) == asset && !is_lost {
                 return key;
             }
         }
@@ -258,7 +309,11 @@ impl Planner<'_> {
 
     /// A connection to any member but the one that `line` goes to.
     fn line_elsewhere(&mut self, line: u16) -> u16 {
-        let member = self.draws.other_member(self.plan.lines[usize::from(line)].into());
-        self.draws.line(member)
+        loop {
+            let member = self.draws.other_member(self.plan.lines[usize::from(line)].into());
+            if !self.stakes.has_member(member, self.wary_at_us) {
+                return self.draws.line(member);
+            }
+        }
     }
 }

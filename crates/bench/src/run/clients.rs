@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::{OptionFuture, join_all, try_join_all};
-use headwater_format::{Entry, HeadId, HeadView, Phase, TransferId, ViewQuery};
+use headwater_devnet::MemberId;
+use headwater_format::{Entry, HeadId, HeadView, LifeId, Phase, TransferId, ViewQuery};
 use parking_lot::Mutex;
 
 use super::Stage;
@@ -102,7 +103,9 @@ impl Clients {
             let closes = join_all(closes.map(|fault| self.close(&stage, clock, fault)));
             let deposits = self.deposit_grants.iter();
             let deposits = join_all(deposits.map(|(&s, &g)| self.deposit(&stage, clock, s, g)));
-            tokio::join!(self.observer.watch(clock), closes, deposits)
+            let stays = stage.workload.stays(self.head).into_iter();
+            let stays = join_all(stays.map(|(fault, _)| self.stay(&stage, clock, fault)));
+            tokio::join!(self.observer.watch(clock), closes, deposits, stays)
         };
         let orders = self.firms.clone().map(|it| tokio::spawn(it.run(stage.clone(), clock)));
         let orders = OptionFuture::from(orders);
@@ -129,12 +132,41 @@ impl Clients {
         let entry = Entry::new(coin.amount, signed.addresses[coin.key as usize]);
         let offered_height = stage.height();
         let deadline = offered_height + stage.workload.ledger.deposit_deadline_blocks;
-        let transfer = self.purse.deposit(grant, entry, deadline);
+        let transfer = self.purse.deposit(self.life(stage).await, grant, entry, deadline);
         let record = DepositRecord { step, offered_height, deadline, refund, fate: Fate::Absent };
         self.deposits.lock().push((transfer.id(), record));
         if let Err(error) = purse::queue(stage, &transfer).await {
             stage.fail(format!("head {}: a deposit could not be made: {error:#}", self.head));
         }
+    }
+
+    /// The newest that is final. If the ledger does not say, neither will it take what is for that life.
+    async fn life(&self, stage: &Stage) -> LifeId {
+        if stage.workload.stays(self.head).is_empty() {
+            return self.id;
+        }
+        let newest = patiently(|| stage.ledger.newest_life(self.id)).await;
+        newest.ok().flatten().map_or(self.id, |it| it.manifest.life())
+    }
+
+    /// Every other member's operator orders it.
+    async fn stay(&self, stage: &Stage, clock: Clock, fault: &Fault) {
+        clock.sleep_until(fault.at_us()).await;
+        let (head, life) = (self.head, self.life(stage).await);
+        let is_there = |&member: &usize| {
+            stage.workload.vanishes_us(head, member).is_none_or(|at| at > fault.at_us())
+        };
+        let order = async |member| {
+            let id = MemberId { head, member };
+            let Err(error) = stage.devnet.order_stay(id, &fault.members).await else { return };
+            stage.note(format!("head {head}: `stay` had to be repeated: {error:#}"));
+            while self.life(stage).await == life
+                && stage.devnet.order_stay(id, &fault.members).await.is_err()
+            {
+                tokio::time::sleep(ASK_AGAIN_DELAY).await;
+            }
+        };
+        join_all((0..self.senders.entrances.len()).filter(is_there).map(order)).await;
     }
 
     async fn close(&self, stage: &Stage, clock: Clock, fault: &Fault) {
@@ -182,7 +214,7 @@ impl Clients {
         };
         let grant = self.close_grants.lock().pop().expect("each stale close has a grant");
         let key = &stage.devnet.plan().head(self.head)[member].head_key;
-        let transfer = self.purse.close(grant, key, stale);
+        let transfer = self.purse.close(self.life(stage).await, grant, key, stale);
         if let Err(error) = stage.ledger.offer(&transfer).await {
             stage.note(format!("head {}: the stale close was put off: {error}", self.head));
         }
@@ -190,14 +222,15 @@ impl Clients {
     }
 
     /// The ledger's view at the end. Members give a settled head's last snapshots only once the
-    /// `Settle` is final, so this waits for that.
+    /// `Settle` is final, so this waits for that, and likewise for a stay.
     async fn last_view(&self, stage: &Stage) -> Result<HeadView> {
         let fuel = self.purse.address().owner;
-        let query = ViewQuery { head: self.id, fuel, events_after: u64::MAX, known_final: None };
         loop {
+            let head = self.life(stage).await;
+            let query = ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
             let view = patiently(|| stage.ledger.view(&query, None)).await?;
             let is_settled = matches!(view.phase(), Some(Phase::Settled { .. }));
-            if !is_settled || view.final_certificate().is_some() {
+            if (!is_settled || view.final_certificate().is_some()) && view.ending().is_none() {
                 return Ok(view);
             }
             stage.next_tip().await;

@@ -26,7 +26,8 @@ use crate::workload::{FaultKind, micros};
 
 /// Between the set-up's extra blocks, with a little more for each member that must follow them.
 const SET_UP_BLOCK: Duration = Duration::from_millis(40);
-const SET_UP_BLOCK_PER_MEMBER: Duration = Duration::from_micros(300);
+/// Each block wakes every node, and 3,000 of them with a block a second starved the ledger on 32 cores.
+const SET_UP_BLOCK_PER_MEMBER: Duration = Duration::from_micros(700);
 /// From announcing the start until traffic, for hosts to learn of it and clients to connect.
 const START_LEAD: Duration = Duration::from_secs(2);
 /// The ledger stays up this long after the end, so that every host sees the end.
@@ -202,7 +203,7 @@ impl Host<'_> {
             let mut targets = Vec::new();
             if fault.kind.is_on_ledger() || fault.kind.is_change() {
                 targets.extend(self.stage.devnet.ledger().map(|_| None));
-            } else if !matches!(fault.kind, FaultKind::Close | FaultKind::End) {
+            } else if !matches!(fault.kind, FaultKind::Close | FaultKind::End | FaultKind::Stay) {
                 let ids: BTreeSet<_> = self.stage.devnet.members().map(|(id, _)| id).collect();
                 let is_hit = |id: &MemberId| {
                     let is_planned = fault.kind == FaultKind::Partition
@@ -266,7 +267,8 @@ impl Host<'_> {
         let has_ledger = stage.devnet.plan().ledger_is_local();
         if has_ledger || !histories.is_empty() {
             let ids: Vec<_> = histories.iter().map(|head| head.manifest.head_id()).collect();
-            let mut chain = ledger::read_chain(stage, &ids).await?;
+            let manifests = Vec::from_iter(histories.iter().map(|head| &head.manifest));
+            let mut chain = ledger::read_chain(stage, &manifests).await?;
             for (head, id) in histories.iter_mut().zip(&ids) {
                 head.ledger.payouts = chain.payouts.remove(id).unwrap_or_default();
                 head.ledger.payouts.retain(|payout| payout.height <= head.ledger.height);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashMap;
-use headwater_format::{HeadId, Operation, encoded_len};
+use headwater_format::{HeadId, Manifest, Operation, encoded_len};
 use headwater_ledger_net::{Block, Erased, Flood, Included, LedgerError, PayoutReason, Rollback};
 
 use super::Stage;
@@ -12,8 +12,8 @@ use super::clock::Clock;
 use crate::history::{BlockUse, PaidFor, Payout};
 use crate::workload::{Fault, FaultKind};
 
-/// Long enough for the ledger to be restarted.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough for the ledger to be restarted, and for a call that timed out to be made again.
+const PATIENCE: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Repeats a call while the ledger cannot be reached.
@@ -74,7 +74,14 @@ pub struct Chain {
 }
 
 /// Lists the payouts of `heads` only.
-pub async fn read_chain(stage: &Stage, heads: &[HeadId]) -> Result<Chain> {
+pub async fn read_chain(stage: &Stage, heads: &[&Manifest]) -> Result<Chain> {
+    // By life: its head, and the stay that ended it.
+    let mut lives = HashMap::default();
+    for manifest in heads {
+        let (head, stays) = (manifest.head_id(), manifest.stays().count() as u32);
+        let all = [head].into_iter().chain(manifest.stays().map(|it| it.0.life()));
+        lives.extend(all.zip((0..).map(|stay| (head, (stay < stays).then_some(stay)))));
+    }
     let (mut chain, mut paid) = (Chain::default(), Vec::new());
     let info = patiently(|| stage.ledger.info()).await?;
     chain.slowest_block_ms = info.slowest_block_ms;
@@ -85,24 +92,29 @@ pub async fn read_chain(stage: &Stage, heads: &[HeadId]) -> Result<Chain> {
         for block in blocks {
             chain.blocks.push(block_use(&block));
             let payouts = block.transactions.iter().flat_map(|included| &included.payouts);
-            let ours = payouts.filter(|payout| heads.contains(&payout.head));
+            let ours = payouts.filter(|payout| lives.contains_key(&payout.head));
             paid.extend(ours.map(|payout| (*payout, block.height)));
         }
     }
     let ids: Vec<_> = paid.iter().map(|(payout, _)| payout.id).collect();
     let unspent = patiently(|| stage.ledger.entries_by_id(&ids)).await?;
     for ((payout, height), unspent) in paid.into_iter().zip(unspent) {
+        let (head, stay) = lives[&payout.head];
         let reason = match payout.reason {
             PayoutReason::Withdrawal { number } | PayoutReason::Listed { number, .. } => {
                 PaidFor::Withdrawal { number }
             }
-            PayoutReason::Member { member } => PaidFor::Member { member },
-            PayoutReason::Owner { leaf } => PaidFor::Owner { leaf },
+            PayoutReason::Member { member } => {
+                stay.map_or(PaidFor::Member { member }, |stay| PaidFor::LeftOut { stay, member })
+            }
+            PayoutReason::Owner { leaf } => {
+                stay.map_or(PaidFor::Owner { leaf }, |stay| PaidFor::OwnerAtStay { stay, leaf })
+            }
             PayoutReason::Refund { deposit } => PaidFor::Refund { deposit },
         };
         let is_spendable = unspent.is_some_and(|found| found.entry == payout.entry);
         let record = Payout { reason, entry: payout.entry, height, is_spendable };
-        chain.payouts.entry(payout.head).or_default().push(record);
+        chain.payouts.entry(head).or_default().push(record);
     }
     Ok(chain)
 }

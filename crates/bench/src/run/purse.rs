@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use headwater_format::{
-    Address, Body, Certificate, Deposit, Entry, EntryId, HeadId, Operation, SecretKey, Transfer,
+    Address, Body, Certificate, Deposit, Entry, EntryId, LifeId, Operation, SecretKey, Transfer,
     TransferId,
 };
 use headwater_ledger_net::{DepositState, LedgerError, TransferStatus};
@@ -16,7 +16,6 @@ const FEE: u64 = 10;
 
 pub struct Purse {
     key: SecretKey,
-    head: HeadId,
 }
 
 /// An entry that covers exactly one operation and its fee.
@@ -29,8 +28,8 @@ pub struct Grant {
 }
 
 impl Purse {
-    pub fn new(head: HeadId) -> Self {
-        Self { key: SecretKey::generate(), head }
+    pub fn generate() -> Self {
+        Self { key: SecretKey::generate() }
     }
 
     pub fn address(&self) -> Address {
@@ -58,14 +57,20 @@ impl Purse {
         Ok(ids.into_iter().map(|entry| Grant { entry, fee, other: None }).collect())
     }
 
-    pub fn deposit(&self, grant: Grant, entry: Entry, deadline: u64) -> Transfer {
-        let (head, refund) = (self.head, self.address());
-        let deposit = Deposit { head, entries: vec![entry], refund, deadline };
+    pub fn deposit(&self, life: LifeId, grant: Grant, entry: Entry, deadline: u64) -> Transfer {
+        let deposit =
+            Deposit { head: life, entries: vec![entry], refund: self.address(), deadline };
         body(grant, Operation::Deposit(deposit)).sign([&self.key])
     }
 
-    pub fn close(&self, grant: Grant, member: &SecretKey, stale: Option<Certificate>) -> Transfer {
-        let close = Operation::Close { head: self.head, by: member.public(), certificate: stale };
+    pub fn close(
+        &self,
+        life: LifeId,
+        grant: Grant,
+        member: &SecretKey,
+        stale: Option<Certificate>,
+    ) -> Transfer {
+        let close = Operation::Close { head: life, by: member.public(), certificate: stale };
         body(grant, close).sign([&self.key, member])
     }
 

@@ -288,13 +288,11 @@ impl SendQueue {
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
-            Answer::Rejected(Rejection::Spent { .. } | Rejection::InputNeverMade) => Verdict::Spent,
-            Answer::Rejected(
-                Rejection::Expired
-                | Rejection::Settled
-                | Rejection::PayeeLeft
-                | Rejection::OwnerLeft,
-            ) => Verdict::TooLate,
+            Answer::Rejected(Rejection::Spent { .. }) => Verdict::Spent,
+            Answer::Rejected(Rejection::Expired | Rejection::Settled) => Verdict::TooLate,
+            Answer::Rejected(Rejection::PayeeLeft) => Verdict::PayeeLeft,
+            Answer::Rejected(Rejection::OwnerLeft) => Verdict::OwnerLeft,
+            Answer::Rejected(Rejection::InputNeverMade) => Verdict::InputNeverMade,
             Answer::Refused(Refusal::Invalid(_)) if kind.is_bad() => {
                 Verdict::Refused { resend_us: now_us }
             }

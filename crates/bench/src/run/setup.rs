@@ -74,7 +74,7 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
         })?;
     }
 
-    let purse = Purse::new(stage.devnet.plan().manifests[head].head_id());
+    let (purse, id) = (Purse::generate(), stage.devnet.plan().manifests[head].head_id());
     let deposit = async |step| {
         let coin = plan.sole_coin(step);
         let entry = Entry {
@@ -84,7 +84,7 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
         let grant = purse.grant_for(&stage, entry).await?;
         let offered_height = patiently(|| stage.ledger.info()).await?.height;
         let deadline = offered_height + FUNDING_DEADLINE_BLOCKS;
-        let transfer = purse.deposit(grant, entry, deadline);
+        let transfer = purse.deposit(id, grant, entry, deadline);
         purse::queue(&stage, &transfer).await?;
         let (refund, fate) = (purse.address(), Fate::Absent);
         anyhow::Ok((

@@ -16,15 +16,15 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
 use super::orders::{Deal, id};
-use super::{Firms, receiver};
+use super::{Firms, old_ids, receiver};
 use crate::run::{Clock, PreciseTimer};
 use crate::workload::{Workload, micros};
 
 const FUNDING_BATCH: usize = 1000;
 const FUNDING_CALLS: usize = 16;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// No offer lapses during a run.
-const UNTIL: u64 = 100_000_000;
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// No offer lapses during a run, and a wallet refuses a height that is further off.
+const UNTIL: u64 = headwater_client::MOST_BLOCKS_AHEAD;
 const SAMPLE: usize = 1000;
 
 #[derive(Default, Clone, Copy)]
@@ -183,7 +183,7 @@ fn body(firms: &Firms, calls: &[Call]) -> String {
     text + "]}"
 }
 
-async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
+pub async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
     Ok(serde_json::from_slice(&request.send().await?.error_for_status()?.bytes().await?)?)
 }
 
@@ -204,6 +204,18 @@ pub async fn look_up_some(firms: &Firms, firm: usize) {
     for (number, order) in all.step_by(firms.orders.all.len().div_ceil(SAMPLE).max(1)) {
         if order.firm_of(0) == firm && firms.outcomes[number].lock().legs[0].saved.is_some() {
             look_up(firms, number, 0).await;
+        }
+    }
+}
+
+pub async fn look_up_old_ids(firms: &Firms) {
+    let count = firms.settings.old_ids;
+    for number in (0..count).step_by((count as usize).div_ceil(SAMPLE)) {
+        let (id, transfer) = old_ids::payment(number);
+        let path = format!("/v1/payments/{id}");
+        match json::<Report>(firms.all[0].request(Method::GET, &path)).await {
+            Ok(it) if it.is_final && it.transfer == Some(transfer) => {}
+            _ => firms.breach(format!("the old id {id} does not read as it was written")),
         }
     }
 }

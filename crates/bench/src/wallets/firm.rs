@@ -15,8 +15,9 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
 
-use super::SET_UP_PATIENCE;
+use super::{SET_UP_PATIENCE, old_ids};
 use crate::run::Stage;
 use crate::workload::Wallets;
 
@@ -87,7 +88,13 @@ impl Firm {
             file,
             config,
         };
-        firm.serve(&firm.config, &["init", "--first"]).await?;
+        firm.init(&firm.config, &["init", "--first"]).await?;
+        if settings.old_ids > 0 && member.member == settings.members[0] {
+            block_in_place(|| {
+                old_ids::add(&folder.join("journal"), firm.account, settings.old_ids)
+            })?;
+        }
+        firm.restart().await?;
         let subs = Vec::from_iter(1..=settings.sub_accounts);
         firm.service()?.open_sub_accounts(None, &subs).await?;
         Ok(firm)
@@ -97,13 +104,13 @@ impl Firm {
     /// until it pays.
     pub async fn rebuild(&self) -> Result<Duration> {
         self.process.kill();
-        std::fs::rename(self.process.log(), self.file.with_file_name("first.log"))?;
         let mut config = self.config.clone();
         (config["journal"], config["members"][0]["own"]) = (json!("rebuilt"), json!(false));
-        self.serve(&config, &["init"]).await
+        self.init(&config, &["init"]).await?;
+        self.restart().await
     }
 
-    async fn serve(&self, config: &Value, init: &[&str]) -> Result<Duration> {
+    async fn init(&self, config: &Value, init: &[&str]) -> Result<()> {
         std::fs::write(&self.file, toml::to_string(config)?)?;
         let init = command(&self.binary, &self.file, init);
         init.start()?;
@@ -111,6 +118,20 @@ impl Firm {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         ensure!(init.exit_status().is_some_and(|it| it.success()), "{}", init.log_tail());
+        Ok(())
+    }
+
+    /// Kills it, if it runs. Returns how long it takes until it pays.
+    pub async fn restart(&self) -> Result<Duration> {
+        self.process.kill();
+        // Its log names its port, which is new at each start.
+        let earlier = (0..).map(|number| self.file.with_file_name(format!("serve-{number}.log")));
+        if self.process.log().exists() {
+            std::fs::rename(
+                self.process.log(),
+                { earlier }.find(|it| !it.exists()).expect("no end"),
+            )?;
+        }
         let began = Instant::now();
         self.process.start()?;
         while let Err(why) = self.require_paying().await {

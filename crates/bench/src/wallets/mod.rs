@@ -8,7 +8,9 @@ mod books;
 mod callers;
 mod figures;
 mod firm;
+mod old_ids;
 mod orders;
+mod readers;
 mod receiver;
 mod statements;
 
@@ -34,6 +36,7 @@ use orders::Orders;
 
 /// What the head's first entries set aside for the wallets, in each asset.
 pub const FLOAT: u64 = 1 << 58;
+const TIMED_STARTS: usize = 5;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(1800);
 
 /// What the audit of the head needs to know of the wallets' part, which is checked already.
@@ -93,8 +96,10 @@ impl Firms {
     /// Sends the phases' orders, and returns once all have ended or the run is over.
     pub async fn run(self: Arc<Self>, stage: Arc<Stage>, clock: Clock) -> Result<Figures> {
         let sending = callers::send_traffic(&self, &stage.workload, clock);
-        let (sent, cpu_us) = tokio::join!(sending, figures::cpu_by_phase(&self, &stage, clock));
-        sent.map(|()| Figures::new(&self, &stage.workload, &cpu_us))
+        let reading = readers::read_all(&self, &stage.workload, clock);
+        let (read, sent, cpu_us) =
+            tokio::join!(biased; reading, sending, figures::cpu_by_phase(&self, &stage, clock));
+        sent.map(|()| Figures::new(&self, &stage.workload, (&cpu_us, &read)))
     }
 
     /// `member` has the head's history, which ends at the snapshot `last`.
@@ -113,6 +118,13 @@ impl Firms {
         figures.statement_lines =
             block_in_place(|| statements::check(self, &books, &left, &units, has_settled));
         figures.statements_s = began.elapsed().as_secs_f64();
+        if self.settings.old_ids > 0 {
+            for _ in 0..TIMED_STARTS {
+                figures.starts_ms.push(self.all[0].restart().await?.as_secs_f64() * 1000.0);
+            }
+            callers::look_up_some(self, 0).await;
+            callers::look_up_old_ids(self).await;
+        }
         if self.settings.rebuild {
             let seconds = self.all[0].rebuild().await?.as_secs_f64();
             figures.rebuilt_ids_per_s = Some(books.ids_of(self, 0) as f64 / seconds);

@@ -12,6 +12,8 @@ use rand_distr::{Exp1, LogNormal, Zipf};
 use crate::workload::{Wallets, Workload};
 
 const MAX_AMOUNT: f64 = 1e8;
+/// The most that a wallet takes in one request.
+const BACKLOG_BATCH: usize = 10_000;
 
 /// A sub-account, or with 0 the firm's account.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +40,8 @@ pub struct Order {
     pub amount: u64,
     pub deal: Deal,
     pub is_looked_up: bool,
+    /// Its wait is not among its phase's.
+    pub is_backlog: bool,
 }
 
 pub struct Orders {
@@ -81,10 +85,17 @@ impl Orders {
             let Some(orders) = each.orders.as_ref().filter(|it| it.rate > 0.0) else { continue };
             let subs = Zipf::new(f64::from(orders.sub_accounts.max(1)), orders.skew)?;
             let gap_us = 1e6 * orders.batch as f64 / orders.rate;
-            let mut at_us = span.start as f64 + gap_us * rng.sample::<f64, _>(Exp1);
-            while at_us < span.end as f64 {
+            let firsts = (0..orders.backlog).step_by(BACKLOG_BATCH);
+            let sizes = firsts.map(|first| BACKLOG_BATCH.min(orders.backlog - first));
+            // A microsecond apart, as orders that are due together share a request.
+            let mut backlog = (span.start..).zip(sizes).peekable();
+            let mut at_us = (span.start + orders.backlog.div_ceil(BACKLOG_BATCH) as u64) as f64
+                + gap_us * rng.sample::<f64, _>(Exp1);
+            while backlog.peek().is_some() || at_us < span.end as f64 {
+                let is_backlog = backlog.peek().is_some();
+                let (due_us, size) = backlog.next().unwrap_or((at_us as u64, orders.batch));
                 let maker = rng.sample(&makers);
-                for _ in 0..orders.batch {
+                for _ in 0..size {
                     let [amount, price] =
                         [(); 2].map(|()| rng.sample(amounts).round().clamp(1.0, MAX_AMOUNT) as u64);
                     let taker = (maker + rng.random_range(1..firms)) % firms;
@@ -102,10 +113,22 @@ impl Orders {
                         Deal::Payment
                     };
                     let is_looked_up = rng.random::<f64>() < orders.look_up_share;
-                    let (due_us, asset) = (at_us as u64, Asset(asset));
-                    all.push(Order { due_us, phase, from, to, asset, amount, deal, is_looked_up });
+                    let asset = Asset(asset);
+                    all.push(Order {
+                        due_us,
+                        phase,
+                        from,
+                        to,
+                        asset,
+                        amount,
+                        deal,
+                        is_looked_up,
+                        is_backlog,
+                    });
                 }
-                at_us += gap_us * rng.sample::<f64, _>(Exp1);
+                if !is_backlog {
+                    at_us += gap_us * rng.sample::<f64, _>(Exp1);
+                }
             }
         }
         let traffic = all.len();
@@ -117,8 +140,9 @@ impl Orders {
     pub fn one_payment(amount: u64) -> Self {
         let account = |()| Address::owner_only(headwater_format::SecretKey::generate().public());
         let ([from, to], asset) = ([0, 1].map(|firm| Party { firm, sub: 0 }), Asset::COIN);
-        let (deal, (due_us, phase, is_looked_up)) = (Deal::Payment, Default::default());
-        let all = vec![Order { due_us, phase, from, to, asset, amount, deal, is_looked_up }];
+        let (deal, (due_us, phase, is_looked_up, is_backlog)) = (Deal::Payment, Default::default());
+        let all =
+            vec![Order { due_us, phase, from, to, asset, amount, deal, is_looked_up, is_backlog }];
         Self { accounts: [(); 2].map(account).into(), floats: Vec::new(), all, traffic: 1 }
     }
 
@@ -146,6 +170,7 @@ fn funding(traffic: &[Order]) -> Vec<Order> {
         amount: 2 * need,
         deal: Deal::Payment,
         is_looked_up: false,
+        is_backlog: false,
     };
     needs.into_iter().map(order).collect()
 }

@@ -145,6 +145,8 @@ fn wallets(workload: &Workload) -> Result<()> {
     members.iter().try_for_each(|it| within("members", *it, 0..=workload.group(0).members - 1))?;
     ensure!(wallets.weights.len() == members.len(), "weights needs one value for each wallet");
     wallets.webhook.iter().try_for_each(|it| within("takes_ms", it.takes_ms, MILLISECONDS))?;
+    within("old_ids", wallets.old_ids, 0..=10_000_000_000)?;
+    within("rss_mib", wallets.rss_mib, 0.0..=1e7)?;
     weights("weights", wallets.weights.iter().copied())
 }
 
@@ -153,11 +155,14 @@ fn orders(phase: &Phase, workload: &Workload) -> Result<()> {
     let wallets = workload.wallets.as_ref().context("they need [wallets]")?;
     within("rate", orders.rate, 0.0..=1e7)?;
     within("batch", orders.batch, 1..=10_000)?;
+    within("backlog", orders.backlog, 0..=10_000_000)?;
     within("sub_accounts", orders.sub_accounts, 0..=wallets.sub_accounts)?;
     within("skew", orders.skew, SKEW)?;
     within("swap_share", orders.swap_share, SHARE)?;
     ensure!(orders.swap_share == 0.0 || workload.group(0).assets > 1, "a swap needs two assets");
     within("reservation_share", orders.reservation_share, 0.0..=1.0 - orders.swap_share)?;
+    within("statement_readers", orders.statement_readers, 0..=orders.sub_accounts.min(500))?;
+    within("catch_up_s", orders.catch_up_s, SECONDS)?;
     within("look_up_share", orders.look_up_share, SHARE)?;
     within("p99_ms", orders.p99_ms, MILLISECONDS)?;
     within("p9999_ms", orders.p9999_ms, MILLISECONDS)
@@ -183,7 +188,7 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
         first <= last && last < heads && step > 0,
         "heads must be [first, last, step], with first <= last < {heads} and a step above 0"
     );
-    for (_, group) in workload.groups().enumerate().filter(|(head, _)| fault.hits_head(*head)) {
+    for (head, group) in workload.groups().enumerate().filter(|(head, _)| fault.hits_head(*head)) {
         let needs_group = fault.kind == FaultKind::HandOver || fault.machine() == Machine::Follower;
         let mut struck = (0..group.members).filter(|it| fault.hits_member(*it));
         ensure!(
@@ -193,8 +198,22 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
         for &member in &fault.members {
             within("a member's number", member, 0..=group.members - 1)?;
         }
+        if fault.kind == FaultKind::Stay {
+            stay(fault, workload, head)?;
+        }
     }
     Ok(())
+}
+
+fn stay(fault: &Fault, workload: &Workload, head: usize) -> Result<()> {
+    let (group, stays) = (workload.group(head), workload.stays(head));
+    let left_by = |at_us: u64, member: &usize| {
+        stays.iter().any(|(it, _)| it.at_us() < at_us && it.members.contains(member))
+    };
+    let before = Vec::from_iter((0..group.members).filter(|it| !left_by(fault.at_us(), it)));
+    let after = Vec::from_iter(before.iter().filter(|it| !fault.members.contains(it)));
+    ensure!(2 * after.len() > before.len(), "over half of the members must stay");
+    weights("the stayers' weights", after.iter().map(|&&it| group.weights[it]))
 }
 
 fn change(Fault { kind, heads, members, .. }: &Fault, workload: &Workload) -> Result<()> {

@@ -55,6 +55,8 @@ pub enum FaultKind {
     StaleClose,
     Flood,
     End,
+    /// Its `members` are those that are left out.
+    Stay,
     Join,
     Leave,
     NewHeadKey,
@@ -94,7 +96,8 @@ impl Fault {
     }
 
     pub fn hits_member(&self, member: usize) -> bool {
-        !self.kind.is_on_ledger() && (self.members.is_empty() || self.members.contains(&member))
+        let hits_all = self.members.is_empty() && self.kind != FaultKind::Stay;
+        !self.kind.is_on_ledger() && (hits_all || self.members.contains(&member))
     }
 }
 

@@ -13,6 +13,9 @@ use serde::Deserialize;
 pub use fault::{Fault, FaultKind, Machine};
 pub use wallets::{Orders, Wallets};
 
+/// Besides the window: the close, the stay, its finality and the nodes' restart.
+const STAY_BLOCKS: u64 = 15;
+
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -118,6 +121,7 @@ pub struct Expect {
     pub saved_until_s: f64,
     pub max_funding_blocks: u64,
     pub max_exit_blocks: u64,
+    max_stay_blocks: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -216,16 +220,43 @@ impl Workload {
     /// When the member is gone for good, if ever.
     pub fn vanishes_us(&self, head: usize, member: usize) -> Option<u64> {
         let fatal = |fault: &&Fault| {
-            (self.removes_member(head, fault) || fault.kind == FaultKind::Leave)
+            (self.removes_member(head, fault)
+                || matches!(fault.kind, FaultKind::Leave | FaultKind::Stay))
                 && fault.hits_member(member)
         };
         self.faults_of(head).filter(fatal).map(Fault::at_us).min()
     }
 
-    /// The first close or vanish, after which the head cannot save again.
+    /// The closes and vanishes that come at or after `from_us`.
+    fn stops(&self, head: usize, from_us: u64) -> impl Iterator<Item = &Fault> {
+        let stops = move |it: &&Fault| self.removes_member(head, it) || it.kind.asks_to_close();
+        self.faults_of(head).filter(stops).filter(move |it| it.at_us() >= from_us)
+    }
+
+    /// The head's stays in order, each with the time from which the head saved nothing.
+    pub fn stays(&self, head: usize) -> Vec<(&Fault, u64)> {
+        let mut all = Vec::from_iter(self.faults_of(head).filter(|it| it.kind == FaultKind::Stay));
+        all.sort_by_key(|it| it.at_us());
+        let with_loss = |from_us: &mut u64, stay: &&Fault| {
+            let stops = self.stops(head, std::mem::replace(from_us, stay.at_us() + 1));
+            Some(stops.map(Fault::at_us).fold(stay.at_us(), u64::min))
+        };
+        all.iter().copied().zip(all.iter().scan(0, with_loss)).collect()
+    }
+
+    /// The closes and vanishes that no stay follows.
+    pub fn last_stops(&self, head: usize) -> impl Iterator<Item = &Fault> {
+        self.stops(head, self.stays(head).last().map_or(0, |it| it.0.at_us() + 1))
+    }
+
+    /// The first of those, after which the head cannot save again.
     pub fn stops_us(&self, head: usize) -> Option<u64> {
-        let stops = |fault: &&Fault| self.removes_member(head, fault) || fault.kind.asks_to_close();
-        self.faults_of(head).filter(stops).map(Fault::at_us).min()
+        self.last_stops(head).map(Fault::at_us).min()
+    }
+
+    /// From the orders until the head saves again.
+    pub fn most_stay_blocks(&self) -> u64 {
+        self.expect.max_stay_blocks.unwrap_or(self.ledger.contest_blocks + STAY_BLOCKS)
     }
 
     pub fn survivors(&self, head: usize) -> Vec<usize> {

@@ -13,6 +13,10 @@ pub struct Wallets {
     pub webhook: Option<Webhook>,
     #[serde(default)]
     pub rebuild: bool,
+    #[serde(default)]
+    pub old_ids: u64,
+    #[serde(default)]
+    pub rss_mib: f64,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -30,6 +34,8 @@ pub struct Orders {
     #[serde(default = "super::one")]
     pub batch: usize,
     #[serde(default)]
+    pub backlog: usize,
+    #[serde(default)]
     pub sub_accounts: u32,
     #[serde(default)]
     pub skew: f64,
@@ -39,6 +45,10 @@ pub struct Orders {
     pub reservation_share: f64,
     #[serde(default)]
     pub look_up_share: f64,
+    #[serde(default)]
+    pub statement_readers: u32,
+    #[serde(default)]
+    pub catch_up_s: f64,
     #[serde(default)]
     pub p99_ms: f64,
     #[serde(default)]

@@ -1,6 +1,5 @@
-//! Beginning a journal with the ids of another, as in the next head.
+//! Journals that were begun with the ids of an earlier head, as releases up to 0.9.0 made them.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 
@@ -8,17 +7,8 @@ use headwater_format::{Address, HeadId};
 use headwater_mutants::mutant;
 
 use super::{Cache, FAILED, HEARSAY, Rows, for_each_record};
-use crate::memory::{MAX_FACTS, Memory, Progress};
-use crate::{Ending, Fact, IdHash, Origin, Record, Source, Task, Unpaid};
-
-/// What a cache can tell a journal that follows it.
-pub struct Coverage {
-    /// Those that its wallet has listed in its head.
-    pub addresses: BTreeSet<Address>,
-    /// It has their ids up to the settlement.
-    pub is_whole: bool,
-    pub follows_a_head: bool,
-}
+use crate::memory::{Memory, Progress};
+use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
 /// What a cache knows of the heads before its own, and of addresses that were given up.
 pub struct Past {
@@ -26,9 +16,8 @@ pub struct Past {
     pub settled_ms: u64,
     /// The others of which it has ids, or its book adopts some.
     pub heads: BTreeSet<HeadId>,
-    /// Those that an operator has listed as former in an earlier head, and those in any.
+    /// Those that an operator has listed as former in an earlier head.
     pub earlier_formers: Vec<Address>,
-    pub all_formers: Vec<Address>,
 }
 
 impl<R: Rows> Cache<R> {
@@ -37,54 +26,23 @@ impl<R: Rows> Cache<R> {
         let formers = sources.iter().filter(|it| it.1.listed_heir.is_some());
         let formers = Vec::from_iter(formers.filter_map(|it| it.0.scope()));
         let earlier = formers.iter().filter(|it| it.head != its.head);
-        let heads = sources.iter().filter_map(|it| Some(it.0.scope()?.head));
+        let scopes = sources.iter().filter_map(|it| it.0.scope());
+        let heads = scopes.filter(|it| !it.is_of_ended_head(its.head)).map(|it| it.head);
         Ok(Past {
             settled_ms: its.earlier_settled_ms,
             heads: heads.filter(|it| *it != its.head).collect(),
             earlier_formers: earlier.map(|it| it.account).collect(),
-            all_formers: formers.iter().map(|it| it.account).collect(),
         })
     }
 
-    /// The readers that its head's books note. None if it may lack some.
-    pub fn readers(&self) -> io::Result<Option<BTreeSet<Fact>>> {
-        let Memory { readers, gaps, .. } = self.memory()?.unwrap_or_default();
-        Ok((gaps.is_empty() && readers.len() < MAX_FACTS).then_some(readers))
-    }
-
-    /// `settled` is the snapshot on which its head has settled.
-    pub fn coverage(&self, settled: Option<u64>) -> io::Result<Coverage> {
+    /// Whether it has its wallet's ids up to the snapshot on which its head has `settled`.
+    fn is_whole(&self, settled: Option<u64>) -> io::Result<bool> {
         let (its, sources) = (self.memory()?.unwrap_or_default(), self.sources()?);
         // A journal of an older release has no book, and shows only by its memos how far it has got.
         let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;
         let has_read_memos =
             sources.iter().next().is_some() && sources.iter().all(|it| has_read(it.1));
-        let scopes = sources.iter().filter(|it| it.1.is_listed).filter_map(|it| it.0.scope());
-        Ok(Coverage {
-            addresses: scopes.filter(|it| it.head == its.head).map(|it| it.account).collect(),
-            is_whole: its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay),
-            follows_a_head: its.earlier_settled_ms > 0,
-        })
-    }
-
-    /// Orders the caches of one head by how much of it they have read.
-    pub fn reach(&self) -> io::Result<impl Ord + use<R>> {
-        let sources = self.sources()?;
-        let gone_until_ms = sources.iter().map(|it| it.1.gone_until_ms).max().flatten();
-        let through = sources.iter().map(|it| it.1.through).max();
-        Ok((self.memory()?.map(|it| it.has_ended), Reverse(gone_until_ms), through))
-    }
-
-    /// Whether it has an id that was withdrawn in one of these lists of its own head.
-    pub fn has_any_list(&self, numbers: &[u64]) -> io::Result<bool> {
-        let mut has = false;
-        for_each_record(&self.rows, &[], |page: Vec<(_, Record)>| {
-            let mut own =
-                page.iter().filter(|it| it.1.head.is_none()).filter_map(|it| it.1.withdrawal);
-            has |= own.any(|it| numbers.contains(&it));
-            Ok(())
-        })?;
-        Ok(has)
+        Ok(its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay))
     }
 
     /// Has no id paid that may have been created before this time, at which an earlier head settled.
@@ -96,7 +54,7 @@ impl<R: Rows> Cache<R> {
     }
 
     /// Begins a cache with all that is written in `old`, for the book to adopt. Returns the tasks of
-    /// the new journal, given those of the old. Of several, the one with the most [`Self::reach`] goes last.
+    /// the new journal, given those of the old. Only the simulator calls it, to make such a journal.
     ///
     /// If `old` is another head's, that must have settled on the snapshot `settled`. Its orders do not
     /// follow: they are to be linked as failed, so that a late resend pays nothing.
@@ -164,7 +122,7 @@ impl<R: Rows> Cache<R> {
         for task in tasks.iter().filter(|it| is_next_head && it.verdict == Some(Unpaid::Settled)) {
             self.set_created_at_ms(task.key, task.created_at_ms.unwrap_or(0))?;
         }
-        let (sources, is_whole) = (old.sources()?, old.coverage(settled)?.is_whole);
+        let (sources, is_whole) = (old.sources()?, old.is_whole(settled)?);
         // Only a thief's note names a book or memos of a head that is yet to come.
         let looks_ahead = |it: Source| is_next_head && it.scope().is_some_and(|of| of.head == head);
         for (source, progress) in sources.iter().filter(|it| !looks_ahead(it.0)) {

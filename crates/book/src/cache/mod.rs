@@ -1,34 +1,30 @@
-//! What the book has shown of each id, over a store that is not trusted to keep it.
+//! What the book has shown of each id.
 //!
-//! A lost row would pay its id again, and no store's own checks cover all of its files. So one row
-//! holds the sum of the hashes of all others, and a cache opens only if they add up to it. A command's
-//! cache also keeps that sum by bucket, so that a run reads only the buckets that it needs.
+//! A lost row would pay its id again. So one row holds the sum of the hashes of all others. Unless its
+//! store checks every read, a cache opens only if they add up to that.
 
-mod filter;
 mod inherit;
-mod sums;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{HeadId, Output, TransferId, decode, encode};
 use headwater_mutants::mutant;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::memory::{Memory, Progress, Sources};
-use crate::{Ending, IdHash, Order, Record, SeriesId, Source, short_hash};
-use filter::Filter;
-use sums::{Bucket, Sums};
+use crate::{Ending, IdHash, Order, Origin, Record, SeriesId, Source, short_hash};
 
 const MEMORY_KEY: &[u8] = b"m";
 /// After that key, and then a source.
 const SOURCE: &[u8] = b"ms";
 const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
-/// After a record's key, and so in its bucket: when an id that was refused as too old was created.
+/// After a record's key: when an id that was refused as too old was created.
 const CREATED: u8 = b'c';
 /// The same: an ending that an older release took on a member's word.
 const HEARSAY: u8 = b'h';
@@ -36,27 +32,46 @@ const HEARSAY: u8 = b'h';
 const FAILED: u8 = b'f';
 /// The same: the name of the whole batch with which it has failed.
 const BATCH: u8 = b'w';
+/// After an output's hash in place of an id's: it has rows of [`OUTPUT`]. A store finds quickly that
+/// this one is missing, where a scan for those would read a little of all its files.
+const IS_PAID: u8 = b'p';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
-/// Only a command's cache has this row, and the rows below.
-const COMMAND_KEY: &[u8] = b"n";
+/// Only a command's cache has this row, those of [`IS_PAID`], and the rows below. Before 0.10.0 it was `n`.
+const COMMAND_KEY: &[u8] = b"n2";
 /// Rows that find a payment's transfer by its output, or the id of a transfer that is hearsay.
 const OUTPUT: u8 = b'o';
-/// Rows with the buckets' parts of the sum. They are not in it themselves.
+/// Rows in which commands before 0.10.0 kept parts of the sum. They are not in it themselves.
 const SUMS: u8 = b'b';
 
 const ROWS_AT_ONCE: usize = 10_000;
 
+/// The rows of one write.
+pub type Written = foldhash::HashMap<SmallVec<[u8; 32]>, Vec<u8>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durable {
+    Later,
+    /// Nothing waits for that.
+    Soon,
+    Now,
+}
+
 /// A sorted store of bytes.
 pub trait Rows {
-    /// Of the filter in front of it, which works well with up to ten ids for each.
-    const FILTER_WORDS: usize = 8;
+    /// Whether each read gives what was written, or else fails with `InvalidData`.
+    const CHECKS_READS: bool = false;
+    /// The keys that start with this go on with an id's hash. Most that are asked for have no row.
+    const HASHED: u8 = RECORD;
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
     /// Visits the rows from `first` on, until `visit` returns false.
     fn scan(&self, first: &[u8], visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()>;
     /// A crash may undo the newest writes, but none from a durable one back.
-    fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()>;
+    fn write(&mut self, rows: Written, durable: Durable) -> io::Result<()>;
+
+    /// These keys are about to be asked for.
+    fn warm(&self, _keys: &[[u8; 17]]) {}
 }
 
 /// Where a record stands in the list of them. It is the same in every wallet.
@@ -80,8 +95,11 @@ impl Place {
         Self { snapshot: record.snapshot.unwrap_or(0), key }
     }
 
-    fn row(self) -> Vec<u8> {
-        [&[PLACE][..], &self.snapshot.to_be_bytes(), &self.key.0].concat()
+    fn row(self) -> [u8; 25] {
+        let mut row = [PLACE; 25];
+        row[1..9].copy_from_slice(&self.snapshot.to_be_bytes());
+        row[9..].copy_from_slice(&self.key.0);
+        row
     }
 
     fn in_row(row: &[u8]) -> Option<Self> {
@@ -92,78 +110,76 @@ impl Place {
 
 pub struct Cache<R> {
     rows: R,
-    unwritten: BTreeMap<Vec<u8>, Vec<u8>>,
+    unwritten: Written,
     sum: u128,
-    /// Only for a command.
-    sums: Option<Sums>,
-    /// Of the rows that start with [`RECORD`], if all rows have been read.
-    filter: Option<Filter>,
+    is_for_commands: bool,
+    /// The last id that was found to have no record. Each step of its ending asks again.
+    last_absent: Cell<Option<IdHash>>,
+    scratch: Vec<u8>,
 }
 
 impl<R: Rows> Cache<R> {
-    /// Reads every row. It fails with `InvalidData` if one is lost, changed or out of date.
+    /// It fails with `InvalidData` if it finds a row that is lost, changed or out of date.
     pub fn open(rows: R) -> io::Result<Self> {
-        let filter = Some(Filter::new(R::FILTER_WORDS)?);
-        let mut cache = Self { filter, ..Self::unchecked(rows)? };
-        cache.check_all().map(|()| cache)
-    }
-
-    /// For a command. As [`Self::open`], but it may read only what the memory, the records of `keys`
-    /// and the payments of `outputs` rest on. Nothing else in it must then be believed.
-    pub fn open_for(rows: R, keys: &[IdHash], outputs: &[&Output]) -> io::Result<Self> {
-        let mut cache = Self::unchecked(rows)?;
-        // The buckets' sums lag after a crash, and a new cache has none.
-        let Some(sums) = cache.sums.as_ref().filter(|sums| sums.total() == cache.sum) else {
-            cache.check_all()?;
-            return cache.fit_for_commands().map(|()| cache);
-        };
-        let records = keys.iter().map(|key| encode(&(RECORD, key)));
-        let rows = records.chain(outputs.iter().map(|output| output_prefix(output)));
-        for bucket in BTreeSet::from_iter(rows.map(|row| Bucket::of(&row)).chain([Bucket::MEMORY]))
-        {
-            let mut sum = 0u128;
-            cache.rows.scan(&bucket.first_row(), |key, value| {
-                let is_in_it = key != SUM_KEY && Bucket::of(key) == bucket;
-                sum = sum.wrapping_add(if is_in_it { row_hash(key, value) } else { 0 });
-                is_in_it
-            })?;
-            check(sum == sums.get(bucket))?;
+        if !R::CHECKS_READS {
+            check_rows(&rows, |_, _| {})?;
         }
-        Ok(cache)
-    }
-
-    fn unchecked(rows: R) -> io::Result<Self> {
         let sum = rows.get(SUM_KEY)?.as_deref().map_or(Ok(0), parse)?;
-        let sums = rows.get(COMMAND_KEY)?.map(|_| Sums::read(&rows)).transpose()?;
-        let cache = Self { rows, unwritten: BTreeMap::new(), sum, sums, filter: None };
+        let is_for_commands = rows.get(COMMAND_KEY)?.is_some();
+        let cache = Self {
+            rows,
+            unwritten: Written::default(),
+            sum,
+            is_for_commands,
+            last_absent: None.into(),
+            scratch: Vec::new(),
+        };
         // No engine could start on such rows, so they must show as damage now.
         cache.sources().map(|_| cache)
     }
 
-    fn check_all(&mut self) -> io::Result<()> {
-        self.sums.iter_mut().for_each(Sums::clear);
-        check_rows(&self.rows, |key, hash| {
-            self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(key), hash));
-            self.filter.iter_mut().filter(|_| is_of_id(key)).for_each(|it| it.add(key));
-        })
+    /// For a command. It also reads each id's record, or else the payments of the output beside it, so
+    /// that damage there shows while this run can still begin afresh.
+    pub fn open_for(rows: R, ids: &[(IdHash, Option<&Output>)]) -> io::Result<Self> {
+        let mut cache = Self::open(rows)?;
+        cache.fit_for_commands()?;
+        for &(key, output) in ids {
+            if let (None, Some(output)) = (cache.record(key)?, output) {
+                cache.payments_of(output, |_| true, 1)?;
+            }
+        }
+        Ok(cache)
+    }
+
+    /// Fills empty rows with those of another store. It fails with `InvalidData` unless those add up.
+    pub fn copy(from: &impl Rows, to: &mut R) -> io::Result<()> {
+        let (mut page, mut written) = (Written::default(), Ok(()));
+        check_rows(from, |key, value| {
+            page.insert(key.into(), value.into());
+            if page.len() == ROWS_AT_ONCE {
+                let page = std::mem::take(&mut page);
+                written = std::mem::replace(&mut written, Ok(()))
+                    .and_then(|()| to.write(page, Durable::Later));
+            }
+        })?;
+        page.extend(from.get(SUM_KEY)?.map(|sum| (SUM_KEY.into(), sum)));
+        written.and_then(|()| to.write(page, Durable::Now))
     }
 
     /// Adds the rows that only a command needs, unless they are there.
     fn fit_for_commands(&mut self) -> io::Result<()> {
-        if self.sums.is_some() {
+        if std::mem::replace(&mut self.is_for_commands, true) {
             return Ok(());
         }
         let mut next = Some(Place::FIRST);
         while let Some(first) = next {
             let page = self.list(first, u64::MAX, ROWS_AT_ONCE)?;
-            page.iter().try_for_each(|(place, record)| self.index(place.key, record))?;
+            page.iter().try_for_each(|(place, record)| self.index(place.key, record, false))?;
             self.write(false)?;
             next = page.last().map(|(place, _)| place.next());
         }
         self.put(COMMAND_KEY.into(), &())?;
-        self.write(false)?;
-        self.sums = Some(Sums::read(&self.rows)?);
-        self.check_all()
+        self.write(false)
     }
 
     /// Takes over the dates of refused ids, which caches of earlier releases keep in the same rows.
@@ -174,13 +190,19 @@ impl<R: Rows> Cache<R> {
         })
     }
 
-    fn index(&mut self, key: IdHash, record: &Record) -> io::Result<()> {
+    /// A row of [`OUTPUT`] is slow to miss, so none is looked for if the id `is_new`.
+    fn index(&mut self, key: IdHash, record: &Record, is_new: bool) -> io::Result<()> {
         let (Some(order), Ending::Saved(transfer), None) =
             (&record.order, record.ending, record.head)
         else {
             return Ok(());
         };
-        self.put([output_prefix(&order.output), encode(&key)].concat(), &transfer)
+        let prefix = output_prefix(&order.output);
+        self.put(is_paid_row(&prefix), &())?;
+        let row = [prefix, encode(&key)].concat();
+        let old = if is_new { None } else { self.get(&row)? };
+        self.replace(&row, old, &transfer);
+        Ok(())
     }
 
     /// For a command: up to `limit` written payments of exactly `output`, whose id `counts`.
@@ -191,6 +213,9 @@ impl<R: Rows> Cache<R> {
         limit: usize,
     ) -> io::Result<Vec<TransferId>> {
         let (prefix, mut found) = (output_prefix(output), Vec::new());
+        if self.rows.get(&is_paid_row(&prefix))?.is_none() {
+            return Ok(Vec::new());
+        }
         self.rows.scan(&prefix, |row, value| {
             let Some(key) = row.strip_prefix(&prefix[..]) else { return false };
             if parse(key).is_ok_and(|key| counts(&key)) {
@@ -202,7 +227,7 @@ impl<R: Rows> Cache<R> {
     }
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
-        self.get(&record_row(key))?.as_deref().map(parse).transpose()
+        self.record_bytes(key)?.as_deref().map(parse).transpose()
     }
 
     /// The last written id of the same series that has ended in this head.
@@ -273,9 +298,9 @@ impl<R: Rows> Cache<R> {
         Ok(self.known(key)?.into_iter().fold(record, |new, known| known.joined_with(new)))
     }
 
-    /// As [`Self::record`], for any id. Only a bucket that was not checked can have a bad row.
+    /// As [`Self::record`], but a row that cannot be decoded counts as none.
     pub(crate) fn known(&self, key: IdHash) -> io::Result<Option<Record>> {
-        Ok(self.get(&record_row(key))?.and_then(|old| parse(&old).ok()))
+        Ok(self.record_bytes(key)?.and_then(|old| parse(&old).ok()))
     }
 
     /// Joins it with what is known of the id, and returns the result.
@@ -284,18 +309,38 @@ impl<R: Rows> Cache<R> {
         self.set(key, &record).map(|()| record)
     }
 
+    /// For benchmarks, which need more ids than they have time to pay.
+    pub fn make_up_payment(&mut self, id: String, order: Order, by: TransferId) -> io::Result<()> {
+        let record =
+            Record::new(Ending::Saved(by), Some(0), Origin::Link { turn: 0, is_own: true });
+        let (key, id, order) = (IdHash::of(&id), Some(id), Some(order));
+        self.set(key, &Record { id, order, ..record }.confirmed())
+    }
+
+    pub(crate) fn lacks(&self, key: IdHash) -> io::Result<bool> {
+        Ok(self.record_bytes(key)?.is_none())
+    }
+
+    /// For an id of this head that a service's cache [lacks](Self::lacks).
+    pub(crate) fn add_first(&mut self, key: IdHash, record: &Record) {
+        assert!(self.last_absent.take() == Some(key), "no record is replaced unseen");
+        self.replace(&Place::of(key, record).row(), None, &());
+        self.replace(&record_row(key), None, record);
+    }
+
     pub(crate) fn set(&mut self, key: IdHash, record: &Record) -> io::Result<()> {
         let row = record_row(key);
-        let old = self.get(&row)?;
+        let old = self.record_bytes(key)?;
+        self.last_absent.set(None);
         if old.as_ref().is_none_or(|old| *old != encode(record)) {
             let place = Place::of(key, record).row();
             if record.head.is_none() && (old.is_none() || self.get(&place)?.is_none()) {
-                self.replace(place, None, &());
+                self.replace(&place, None, &());
             }
-            if self.sums.is_some() {
-                self.index(key, record)?;
+            if self.is_for_commands {
+                self.index(key, record, old.is_none())?;
             }
-            self.replace(row.into(), old, record);
+            self.replace(&row, old, record);
         }
         Ok(())
     }
@@ -337,6 +382,13 @@ impl<R: Rows> Cache<R> {
         self.write(true)
     }
 
+    /// The same for [`crate::Scope::of_ended_head`]. It is adopted once the head's clock has passed `time_ms`.
+    pub fn list_ended_head(&mut self, ended: crate::Scope, time_ms: u64) -> io::Result<()> {
+        let source = Source::Book(ended);
+        self.set_progress(source, &Progress { time_ms, ..Progress::new(source) })?;
+        self.list_source(source)
+    }
+
     pub(crate) fn memory(&self) -> io::Result<Option<Memory>> {
         self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()
     }
@@ -370,53 +422,61 @@ impl<R: Rows> Cache<R> {
     }
 
     pub fn write(&mut self, is_durable: bool) -> io::Result<()> {
-        if self.unwritten.is_empty() && !is_durable {
+        self.write_as(if is_durable { Durable::Now } else { Durable::Later })
+    }
+
+    pub(crate) fn write_as(&mut self, durable: Durable) -> io::Result<()> {
+        if self.unwritten.is_empty() && durable == Durable::Later {
             return Ok(());
         }
-        if let Some(sums) = self.sums.as_mut().filter(|_| is_durable) {
-            self.unwritten.extend(sums.take_changed_rows());
-        }
         self.unwritten.insert(SUM_KEY.into(), encode(&self.sum));
-        self.rows.write(std::mem::take(&mut self.unwritten), is_durable)
+        let next = Written::with_capacity_and_hasher(self.unwritten.len(), <_>::default());
+        self.rows.write(std::mem::replace(&mut self.unwritten, next), durable)
+    }
+
+    pub(crate) fn warm(&self, keys: &[IdHash]) {
+        self.rows.warm(&Vec::from_iter(keys.iter().copied().map(record_row)));
+    }
+
+    fn record_bytes(&self, key: IdHash) -> io::Result<Option<Vec<u8>>> {
+        if self.last_absent.get() == Some(key) {
+            return Ok(None);
+        }
+        let row = self.get(&record_row(key))?;
+        self.last_absent.set(row.is_none().then_some(key));
+        Ok(row)
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        if is_of_id(key) && self.filter.as_ref().is_some_and(|it| !it.may_have(key)) {
-            return Ok(None);
-        }
         self.unwritten.get(key).map_or_else(|| self.rows.get(key), |it| Ok(Some(it.clone())))
     }
 
     fn put(&mut self, key: Vec<u8>, value: &impl BorshSerialize) -> io::Result<()> {
         let old = self.get(&key)?;
-        self.replace(key, old, value);
+        self.replace(&key, old, value);
         Ok(())
     }
 
-    fn replace(&mut self, key: Vec<u8>, old: Option<Vec<u8>>, value: &impl BorshSerialize) {
-        // An encoding has room for a kilobyte, and a batch may have very many.
-        let value = encode(value).as_slice().to_vec();
+    fn replace(&mut self, key: &[u8], old: Option<Vec<u8>>, value: &impl BorshSerialize) {
+        self.scratch.clear();
+        borsh::to_writer(&mut self.scratch, value).expect("a list grows");
+        let value = self.scratch.clone();
         if old.as_ref() == Some(&value) && !mutant("wallet-rewrites-its-rows") {
             return;
         }
-        let old = old.map_or(0, |old| row_hash(&key, &old));
-        // Only the difference is added, so damage in a bucket that was not checked stays visible.
-        let difference = row_hash(&key, &value).wrapping_sub(old);
-        self.sum = self.sum.wrapping_add(difference);
-        self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(&key), difference));
-        self.filter.iter_mut().filter(|_| is_of_id(&key)).for_each(|it| it.add(&key));
-        self.unwritten.insert(key, value);
+        let old = old.map_or(0, |old| row_hash(key, &old));
+        self.sum = self.sum.wrapping_add(row_hash(key, &value)).wrapping_sub(old);
+        self.unwritten.insert(SmallVec::from_slice(key), value);
     }
 }
 
-/// Gives `visit` each row's key and hash. Caches of earlier releases have the same sum.
-pub(crate) fn check_rows(rows: &impl Rows, mut visit: impl FnMut(&[u8], u128)) -> io::Result<()> {
+/// Gives `visit` each row that is in the sum. Caches of earlier releases have the same sum.
+pub(crate) fn check_rows(rows: &impl Rows, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
     let mut sum = 0u128;
     rows.scan(&[], |key, value| {
         if key != SUM_KEY && !key.starts_with(&[SUMS]) {
-            let hash = row_hash(key, value);
-            sum = sum.wrapping_add(hash);
-            visit(key, hash);
+            sum = sum.wrapping_add(row_hash(key, value));
+            visit(key, value);
         }
         true
     })?;
@@ -458,12 +518,12 @@ fn record_row(IdHash(hash): IdHash) -> [u8; 17] {
     std::array::from_fn(|at| at.checked_sub(1).map_or(RECORD, |at| hash[at]))
 }
 
-fn is_of_id(key: &[u8]) -> bool {
-    key.starts_with(&[RECORD])
-}
-
 fn output_prefix(output: &Output) -> Vec<u8> {
     encode(&(OUTPUT, short_hash::<12>("paid output", output)))
+}
+
+fn is_paid_row(output_prefix: &[u8]) -> Vec<u8> {
+    [&[RECORD], &output_prefix[1..], &[IS_PAID]].concat()
 }
 
 fn check(adds_up: bool) -> io::Result<()> {

@@ -1,4 +1,5 @@
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use headwater_format::{Address, HeadId, PublicKey};
 
@@ -12,6 +13,8 @@ struct Counted {
 }
 
 impl Rows for &Counted {
+    const CHECKS_READS: bool = true;
+
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         Ok(self.rows.borrow().get(key).cloned())
     }
@@ -23,8 +26,8 @@ impl Rows for &Counted {
         Ok(())
     }
 
-    fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, _: bool) -> io::Result<()> {
-        self.rows.borrow_mut().extend(rows);
+    fn write(&mut self, rows: Written, _: Durable) -> io::Result<()> {
+        self.rows.borrow_mut().extend(rows.into_iter().map(|(key, value)| (key.to_vec(), value)));
         Ok(())
     }
 }
@@ -48,8 +51,8 @@ fn pay(mut cache: Cache<&Counted>, numbers: std::ops::Range<u64>, is_durable: bo
 }
 
 fn open_for(rows: &Counted, numbers: std::ops::Range<u64>) -> io::Result<Cache<&Counted>> {
-    let (keys, outputs): (Vec<_>, Vec<_>) = numbers.map(|it| (key(it), output(it))).unzip();
-    Cache::open_for(rows, &keys, &outputs.iter().collect::<Vec<_>>())
+    let ids = Vec::from_iter(numbers.map(|it| (key(it), output(it))));
+    Cache::open_for(rows, &Vec::from_iter(ids.iter().map(|it| (it.0, Some(&it.1)))))
 }
 
 fn is_paid(cache: &Cache<&Counted>, number: u64) -> [bool; 2] {
@@ -58,14 +61,23 @@ fn is_paid(cache: &Cache<&Counted>, number: u64) -> [bool; 2] {
 }
 
 #[test]
-fn a_run_costs_its_buckets_and_a_crash_costs_one_whole_check() {
+fn a_run_reads_only_the_rows_that_it_needs_after_a_crash_too() {
     let rows = Counted::default();
     pay(open_for(&rows, 0..0).unwrap(), 0..20_000, false);
-    pay(open_for(&rows, 7..8).unwrap(), 0..0, true);
-    assert!(rows.visits.take() > 60_000);
+    rows.visits.take();
     let cache = open_for(&rows, 19_900..20_100).unwrap();
     assert!((19_900..20_100).all(|it| is_paid(&cache, it) == [it < 20_000; 2]));
     assert!(rows.visits.take() < 2_000);
+}
+
+#[test]
+fn an_output_that_was_never_paid_takes_no_scan() {
+    let rows = Counted::default();
+    pay(open_for(&rows, 0..0).unwrap(), 0..100, false);
+    let cache = open_for(&rows, 0..0).unwrap();
+    rows.visits.take();
+    assert!((100..200).all(|it| is_paid(&cache, it) == [false; 2]));
+    assert_eq!(rows.visits.take(), 0);
 }
 
 #[test]
@@ -79,16 +91,20 @@ fn what_was_imported_is_found_by_its_output() {
 }
 
 #[test]
-fn a_lost_row_is_found_by_the_first_that_needs_it_however_much_was_written_since() {
+fn a_copy_has_every_row_and_none_is_made_of_rows_that_lack_one() {
     let indexed = [output_prefix(&output(7)), encode(&key(7))].concat();
     let others = [MEMORY_KEY, COMMAND_KEY].map(Vec::from);
     for lost in [encode(&(RECORD, key(7))), indexed].into_iter().chain(others) {
         let rows = Counted::default();
-        pay(open_for(&rows, 0..0).unwrap(), 0..100, true);
-        let cache = open_for(&rows, 0..0).unwrap();
+        pay(open_for(&rows, 0..0).unwrap(), 0..5_000, true);
+        let (whole, lacking) = (Counted::default(), Counted::default());
+        rows.rows.borrow_mut().insert(vec![SUMS, 1, 2], vec![3]);
+        Cache::copy(&&rows, &mut &whole).unwrap();
+        rows.rows.borrow_mut().remove(&vec![SUMS, 1, 2]);
+        assert_eq!(whole.rows, rows.rows);
         rows.rows.borrow_mut().remove(&lost).unwrap();
-        pay(cache, 100..5_000, true);
-        assert_eq!(open_for(&rows, 7..8).err().unwrap().kind(), io::ErrorKind::InvalidData);
+        let error = Cache::copy(&&rows, &mut &lacking).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }
 

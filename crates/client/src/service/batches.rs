@@ -14,7 +14,9 @@ use crate::Error;
 use crate::holders::Holders;
 use crate::nodes::GRACE;
 
-const BATCH_ORDERS: usize = 1000;
+/// A request has as many orders as went before it, within these. Each costs the wait for a round.
+const LEAST_ORDERS: usize = 1000;
+const MOST_ORDERS: usize = 8000;
 
 #[derive(Deserialize)]
 struct Batch {
@@ -95,7 +97,14 @@ impl WalletService {
         let mut rows = rows_of(orders)?;
         let deadline = deadline.max(Instant::now());
         let call = Call { deadline, holders: Holders::default(), failure: OnceLock::new() };
-        let batches = Vec::from_iter(rows.chunks_mut(BATCH_ORDERS).map(|it| self.end(it, &call)));
+        let (mut left, mut batches) = (&mut rows[..], Vec::new());
+        let most = LEAST_ORDERS.max(MOST_ORDERS / at_once);
+        while let Some(first) = left.first() {
+            let size = first.place.clamp(LEAST_ORDERS, most).min(left.len());
+            let batch;
+            (batch, left) = left.split_at_mut(size);
+            batches.push(self.end(batch, &call));
+        }
         stream::iter(batches).buffer_unordered(at_once).count().await;
         let has_done_any = call.holders.has_any() || rows.iter().any(|it| it.result.is_some());
         match call.failure.into_inner() {

@@ -257,6 +257,8 @@ pub enum LineKind {
     /// Set aside as an offer or a reservation, and what came back from one.
     Offered,
     Returned,
+    /// A stay has paid the address out, as its owner was no member.
+    PaidOut,
 }
 
 #[serde_as]

@@ -66,13 +66,14 @@ impl Head {
     pub fn run(&mut self, now_ms: u64, transfers: &[Unsigned]) -> Vec<Event> {
         let witnessed = |it: &Unsigned| {
             let witnesses = it.keys().map(|key| Witness { key, signature: Signature::default() });
-            encode(&Transfer { body: Body::clone(&it.body), witnesses: witnesses.collect() })
+            encode(&Transfer { body: it.body(), witnesses: witnesses.collect() })
         };
         let round =
             self.round(now_ms, &Vec::from_iter(transfers.iter().map(witnessed)), Vec::new());
         let Header { number: snapshot, time_ms, ledger_height: height, .. } = round.header;
         let mut answers = Vec::new();
-        for (Unsigned { tag, id, body, .. }, position) in transfers.iter().zip(0..) {
+        for (it @ Unsigned { tag, id, .. }, position) in transfers.iter().zip(0..) {
+            let body = &it.body();
             if let Some(why) = round.results.skip_reason(position) {
                 answers.push((*tag, Answer::for_invalid(why)));
                 continue;

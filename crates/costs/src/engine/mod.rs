@@ -9,8 +9,8 @@ use std::io;
 
 use anyhow::{Result, bail, ensure};
 use headwater_book::{
-    Action, Cache, Config, Effects, Ending, Engine, Event, IdHash, Keyed, Order, Reply, Report,
-    Request, Role, Rows, Signer, Standing, State, order_log,
+    Action, Cache, Config, Durable, Effects, Ending, Engine, Event, IdHash, Keyed, Order, Reply,
+    Report, Request, Role, Rows, Signer, Standing, State, Written, order_log,
 };
 use headwater_format::{Address, Output, TransferId};
 use headwater_ledger::testkit;
@@ -53,8 +53,8 @@ pub fn run(options: &Options) -> Result<Costs> {
 /// Its writes wait, and are stored outside the meter, as a service stores them on another thread.
 #[derive(Default)]
 struct Memory {
-    rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
-    queued: RefCell<Vec<BTreeMap<Vec<u8>, Vec<u8>>>>,
+    rows: RefCell<Written>,
+    queued: RefCell<Vec<Written>>,
 }
 
 impl Memory {
@@ -64,21 +64,20 @@ impl Memory {
 }
 
 impl Rows for Memory {
-    /// As in a service.
-    const FILTER_WORDS: usize = 4 << 20;
-
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.store();
-        Ok(self.rows.borrow().get(key).cloned())
+        let queued = self.queued.borrow().iter().rev().find_map(|it| it.get(key).cloned());
+        Ok(queued.or_else(|| self.rows.borrow().get(key).cloned()))
     }
 
     fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
         self.store();
-        self.rows.borrow().range(first.to_vec()..).all(|(key, value)| visit(key, value));
+        let rows = self.rows.borrow();
+        let sorted = BTreeMap::from_iter(rows.iter().filter(|it| it.0[..] >= *first));
+        sorted.into_iter().all(|(key, value)| visit(key, value));
         Ok(())
     }
 
-    fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, _: bool) -> io::Result<()> {
+    fn write(&mut self, rows: Written, _: Durable) -> io::Result<()> {
         self.queued.get_mut().push(rows);
         Ok(())
     }
@@ -144,7 +143,9 @@ impl Wallet {
         let keyed = Vec::from_iter(wallet.requests.iter().cloned().map(Keyed::from));
         let mut keyed = keyed.into_iter().peekable();
         while keyed.peek().is_some() {
-            for request in keyed.by_ref().take(options.per_ms.into()) {
+            let some = Vec::from_iter(keyed.by_ref().take(options.per_ms.into()));
+            wallet.meter.time("request", || wallet.engine.warm_for(some.iter()));
+            for request in some {
                 let reply = wallet.meter.time("request", || wallet.engine.request(request))?;
                 let is_taken = matches!(reply, Ok(Report { state: State::Pending(_), .. }));
                 ensure!(is_taken, "a new order is told {reply:?}");

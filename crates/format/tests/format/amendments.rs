@@ -131,7 +131,10 @@ fn a_manifest_takes_only_what_all_of_its_members_vouch_for() {
         assert_eq!(receipt.verify(&later, None).map(drop), expected, "{name}");
     }
     for step in [2, 3] {
-        assert_eq!(receipt(step, 1).verify(&manifest(), None), Err(BadReceipt::LaterManifest));
+        let held_by_new = receipt(step, 1);
+        let verify = |manifest: &Manifest| held_by_new.verify(manifest, None).map(drop);
+        assert_eq!(verify(&manifest()), Err(BadReceipt::LaterManifest));
+        assert_eq!(held_by_new.snapshot.verify_by_later((0, &amended()), verify), Ok(()));
     }
 }
 

@@ -8,12 +8,12 @@ use headwater_format::*;
 
 use crate::fixture::*;
 
-fn body() -> Body {
+pub fn body() -> Body {
     let output = Output { reference: b"invoice 7".into(), ..Output::new(25, address(2, Some(3))) };
     Body::new(vec![EntryId([0xee; 32])], vec![output])
 }
 
-fn applied() -> Vec<Hash> {
+pub fn applied() -> Vec<Hash> {
     let mut ids = leaves(5);
     ids[2] = Hash(body().id().0);
     ids

@@ -1,9 +1,13 @@
 //! What follows from a stay, in which members 0 and 1 go on without member 2.
 
+use std::io;
+use std::sync::Arc;
+
 use headwater_format::*;
 use headwater_mutants::with_mutant;
 
 use crate::fixture::*;
+use crate::receipts::{applied, body};
 
 pub fn stayers() -> Stayers {
     Stayers(vec![0, 1])
@@ -19,8 +23,14 @@ fn on_ledger(header: Header) -> HeadOnLedger {
     HeadOnLedger { certificate, phase, balance, absorbed, amended, lists }
 }
 
-pub fn last() -> Header {
+fn before_last() -> Header {
     let mut header = header_v2();
+    set_applied(&mut header, applied(), Hash([0x99; 32]));
+    header
+}
+
+pub fn last() -> Header {
+    let mut header = before_last();
     let (parcels, events, forged) = Default::default();
     header.begin_round(&RoundInputs { number: 8, parcels, events, forged }, 3);
     header
@@ -36,6 +46,123 @@ pub fn stay() -> Stay {
     let consents = [30, 31].map(|seed| stayers().consent(&manifest(), &key(seed))).into();
     let certificate = Certificate { header, signatures, unpaid: unpaid() };
     Stay { life: manifest().life(), stayers: stayers(), consents, certificate }
+}
+
+/// The life's manifest, once it has been amended.
+pub fn amended() -> Manifest {
+    let mut amended = next_life().0.amended();
+    amended.terms.dispute_fee += 1;
+    amended
+}
+
+fn undone() -> Header {
+    let mut later = last();
+    later.begin_round(&RoundInputs::derived(9), 3);
+    later
+}
+
+/// Under [`amended`].
+pub fn certificates() -> [(&'static str, Certificate, Result<(), BadCertificate>); 5] {
+    [
+        ("below the header that it settled on", certify(header_v2()), Ok(())),
+        ("that header", certify(last()), Ok(())),
+        ("a rival of it", certify(Header { time_ms: 1, ..last() }), Err(BadCertificate::Undone)),
+        ("above it", certify(undone()), Err(BadCertificate::Undone)),
+        ("the new life's first", stay().certificate, Ok(())),
+    ]
+}
+
+pub struct ReceiptCase {
+    pub name: &'static str,
+    pub receipt: Receipt,
+    /// Of the verifier's manifest.
+    pub edition: u32,
+    pub settled: Option<Header>,
+    pub expected: Result<(), BadReceipt>,
+}
+
+/// From snapshot 7 to the new life's first, which alone has a certificate.
+struct Across(Vec<Header>);
+
+impl Snapshots for Across {
+    fn saved(&self) -> u64 {
+        next_life().1.number
+    }
+
+    fn header(&self, number: u64) -> io::Result<Option<Header>> {
+        Ok(self.0.iter().find(|it| it.number == number).cloned())
+    }
+
+    fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
+        Ok(Some(stay().certificate.into()).filter(|_| number == self.saved()))
+    }
+}
+
+/// For a transfer of snapshot 7, whose links lead through the stay's header to the new life's first.
+pub fn receipts() -> [ReceiptCase; 5] {
+    let (next, mut headers) = (next_life().0, vec![before_last(), last()]);
+    while headers.len() < 66 {
+        let mut header = headers[headers.len() - 1].clone();
+        header.begin_round(&RoundInputs::derived(header.number + 1), 3);
+        header.end_derived(&manifest(), &next);
+        headers.push(header);
+    }
+    let receipt = Receipt::assemble(body(), &before_last(), applied(), vec![], &Across(headers));
+    let receipt = receipt.unwrap().unwrap();
+    let case = |name, edition, settled, expected| ReceiptCase {
+        name,
+        receipt: receipt.clone(),
+        edition,
+        settled,
+        expected,
+    };
+    let other = Receipt { id: TransferId([7; 32]), transfer: None, ..receipt.clone() };
+    [
+        case("the new manifest", 1, None, Ok(())),
+        case("the old manifest", 0, None, Err(BadReceipt::LaterManifest)),
+        case("the old manifest and its last header", 0, Some(last()), Ok(())),
+        case("another last header", 0, Some(undone()), Err(BadReceipt::LaterManifest)),
+        ReceiptCase {
+            receipt: other,
+            ..case("another transfer", 0, Some(last()), Err(BadReceipt::Proof))
+        },
+    ]
+}
+
+#[test]
+fn a_receipt_across_a_stay_needs_its_manifest_or_the_header_before_it() {
+    for ReceiptCase { name, receipt, edition, settled, expected } in receipts() {
+        let verdict = receipt.verify(&next_life().0.through(edition), settled.as_ref());
+        assert_eq!(verdict, expected.map(|()| 7), "{name}");
+    }
+    for (name, certificate, expected) in certificates() {
+        assert_eq!(certificate.verify(&amended()), expected, "{name}");
+    }
+}
+
+#[test]
+fn a_reader_passes_a_stay_only_with_a_seat_or_its_operators_word() {
+    let story = || {
+        let (old, (next, _)) = (manifest(), next_life());
+        let [stayer, _, lost] = old.funds_keys()[..] else { panic!("three members") };
+        let (outsider, stop) =
+            (key(77).public(), |is_for_good| Some(Stop { edition: 1, is_for_good }));
+        for (given, owners, expected) in [
+            (&old, vec![stayer], None),
+            (&old, vec![outsider, stayer, lost], None),
+            (&old, vec![outsider], stop(false)),
+            (&old, vec![], stop(false)),
+            (&next, vec![outsider], None),
+            (&old, vec![lost], stop(true)),
+            (&next, vec![lost], stop(true)),
+        ] {
+            assert_eq!(amended().stop_for(given, &owners), expected);
+        }
+        assert_eq!(amended().within_life_of(&old), old);
+        assert_eq!(amended().within_life_of(&next), amended());
+    };
+    story();
+    assert_eq!(with_mutant("reader-follows-every-stay", story), None);
 }
 
 #[test]

@@ -331,7 +331,18 @@ fn lists() {
 #[test]
 fn stay() {
     let (manifest, stay) = (stays::next_life().0, stays::stay());
+    let certificates = stays::certificates().map(|(name, certificate, expected)| {
+        json!({ "name": name, "certificate": certificate, "error": error(&expected) })
+    });
+    let receipts = stays::receipts().map(|it| {
+        json!({
+            "name": it.name, "receipt": it.receipt, "edition": it.edition, "settled": it.settled,
+            "error": error(&it.expected),
+        })
+    });
     let vectors = json!({
+        "amended": stays::amended(), "amended_hash": stays::amended().hash(),
+        "certificates": certificates, "receipts": receipts,
         "last": stays::last(), "manifest": manifest, "manifest_bytes": bytes(&manifest),
         "life": manifest.life(), "first_hash": stay.certificate.header.hash(),
         "stay": stay, "operation_bytes": bytes(&Operation::Stay(stay.clone().into())),

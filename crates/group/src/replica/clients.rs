@@ -88,10 +88,11 @@ impl Replica {
     }
 
     fn call_member(&mut self, origin: Origin, calling: Calling) {
-        if let Calling::Order(ticket, order) = &calling
-            && let Some(reply) = self.answer_for_group(order)
-        {
-            return self.reply(origin, *ticket, reply);
+        if let Calling::Order(ticket, order) = &calling {
+            if let Some(reply) = self.answer_for_group(order) {
+                return self.reply(origin, *ticket, reply);
+            }
+            self.tell(GroupNews::PredateStays(self.nodes_that_predate_stays()));
         }
         let event = self.callers.admit(origin, calling);
         self.give_member(event);

@@ -395,6 +395,7 @@ impl Replica {
                 self.log.propose_close();
                 Admitted::New
             }
+            record @ Record::NextLife(_) => self.log.add(record, &mut self.out),
             record if has_won && !is_rebase => self.log.share(record, &mut self.out),
             record => self.log.add(record, &mut self.out),
         };

@@ -6,6 +6,7 @@ use headwater_mutants::mutant;
 use super::Replica;
 use super::roles::Stage;
 use crate::callers::NOBODY;
+use crate::consensus::Seat;
 use crate::handover::best;
 
 const POSTPONED_ALONE: &str = "this node has no leader, so the order binds only itself, and only \
@@ -51,6 +52,15 @@ impl Replica {
             (_, Stage::Following) => Err(Failure::Group("the group has no leader".into())),
         };
         Some(done.map_or_else(Reply::Failed, |()| Reply::Accepted))
+    }
+
+    /// This node comes last, as a leader's restart costs an election.
+    pub(super) fn nodes_that_predate_stays(&self) -> Vec<String> {
+        let mate = |seat| self.mates.name(seat).zip(self.mates.health(seat));
+        let mates =
+            Seat::BOTH.into_iter().filter_map(mate).filter(|_| !mutant("ask-no-mates-release"));
+        let all = mates.chain([(self.mates.me(), self.health())]);
+        all.filter(|it| it.1.predates_stays).map(|it| it.0.to_owned()).collect()
     }
 
     fn hand_over_on(&mut self, order: &Order) -> Result<(), Failure> {

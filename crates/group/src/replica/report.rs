@@ -106,6 +106,7 @@ impl Replica {
             has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),
             is_tower_out: (self.reports.tower_ready_us)
                 .is_some_and(|at_us| at_us + TOWER_SILENCE_US <= self.now.mono_us),
+            predates_stays: outlook.predates_stays,
             twins: self.mates.twins(self.now.mono_us),
         }
     }
@@ -207,12 +208,13 @@ impl Replica {
         let closes_in_blocks = said.ledger.as_ref().and_then(|ledger| ledger.closes_in_blocks);
         Status {
             condition: match said.condition {
-                Condition::Settled if !is_own => Condition::Closing,
+                it if it.has_ended() && !is_own => Condition::Closing,
                 _ if is_own => own.condition,
                 condition => condition,
             },
             obstacle: said.obstacle.clone(),
             amendment: with_leaders_approvals(own.amendment.clone(), said.amendment.clone()),
+            stay: own.stay.clone().filter(|it| it.height.is_some()).or_else(|| said.stay.clone()),
             peers_proposing_end: said.peers_proposing_end.clone(),
             waiting_for: said.waiting_for.clone(),
             unreachable: said.unreachable.clone(),

@@ -58,6 +58,10 @@ impl Replica {
             .then_some((position.term, position.index))
     }
 
+    pub(crate) fn member(&mut self) -> &mut headwater_head::Member {
+        &mut self.member
+    }
+
     pub fn inheriting(self, inherited: Option<(u64, u64)>) -> Self {
         Self { inherited, ..self }
     }

@@ -5,7 +5,8 @@
 //! rollback. The guard may be away until the run begins, and may miss the block after a rollback.
 //!
 //! Certificates matter only by their order. So they are kept as 0, 2, 4 and so on, an odd number is
-//! a new one in between, and the cheat never runs out of them.
+//! a new one in between, and the cheat never runs out of them. In some games it has two chains of them.
+//! Once the ledger has one of either, it refuses the other's.
 
 use std::collections::HashSet;
 
@@ -14,18 +15,40 @@ use headwater_format::{RUN_BEGINS_AT, RUN_ENDS_AT, Rank, Terms};
 use headwater_ledger::Window;
 use headwater_mutants::with_mutant;
 
-use super::{LAST_STAGE_AT, Moment, Pick, Ranked, decide};
+use super::{LAST_STAGE_AT, Moment, Pick, Ranked, Stage, decide};
 use crate::RESERVE_DISPUTES;
 
 const SPARED_BLOCKS: u8 = 2;
 
-impl Ranked for u8 {
-    fn rank(&self) -> Rank {
-        Rank { edition: 0, number: (*self).into() }
+/// The one with which the head was closed is on both chains.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Numbered {
+    number: u8,
+    chain: Option<u8>,
+}
+
+impl Numbered {
+    fn on(chain: usize, number: u8) -> Self {
+        Self { number, chain: Some(chain as u8) }
+    }
+
+    fn accepts(self, next: Self) -> bool {
+        next.number > self.number && self.chain.is_none_or(|it| next.chain == Some(it))
+    }
+
+    fn chain(self) -> usize {
+        self.chain.unwrap_or(0).into()
     }
 }
 
-/// The head settles at least as high as the best certificate that the guard had at some moment.
+impl Ranked for Numbered {
+    fn rank(&self) -> Rank {
+        Rank { edition: 0, number: self.number.into() }
+    }
+}
+
+/// The head settles at least as high as the best certificate of its chain that the guard had at some
+/// moment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Promise {
     /// At the close, though it leaves after one block, if no flood or rollback follows.
@@ -60,8 +83,10 @@ impl Promise {
 
 #[derive(Debug, Clone, Copy)]
 enum Move {
-    Show,
-    Contest(u8),
+    Show(Numbered),
+    Contest(Numbered),
+    /// A block in which a rival of the guard's contest comes first.
+    Overtake(Numbered),
     Mine,
     Buy,
     /// The cheat settles on this tip as the one that its next rollback goes back to.
@@ -77,7 +102,7 @@ enum Move {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Tip {
     window: Window,
-    certificate: u8,
+    certificate: Numbered,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -104,17 +129,19 @@ struct Play {
     rollback: Rollback,
     presence: Presence,
     restarts_left: u8,
-    best: u8,
-    pick: Option<Pick<u8>>,
+    /// Each of these pairs has one for each chain.
+    best: [u8; 2],
+    picked: [u8; 2],
+    picked_in: Option<Stage>,
     /// The highest that the guard has signed a contest with. Each is taken to cost a fee for good,
-    /// as the cheat can replay one that was erased.
-    signed: u8,
-    fees_left: u8,
+    /// as the cheat can replay one that was erased. It cannot do so on the other chain.
+    signed: [u8; 2],
+    fees_left: [u8; 2],
     expects_higher: bool,
-    /// Whether that contest waits for the next block.
-    is_offered: bool,
+    /// The contest that waits for the next block.
+    offered: Option<Numbered>,
     /// What the promise is owed, and what has happened since.
-    owed: u8,
+    owed: [u8; 2],
     was_bought: bool,
     was_rolled_back: bool,
     /// A fork that is shorter than what it erased has taken the window back past the promise's moment.
@@ -131,27 +158,44 @@ struct Game {
     restarts: u8,
     /// Whether a rollback may put in fewer blocks than it erases.
     has_short_forks: bool,
+    /// How many the cheat has, and of how many it shows the guard certificates.
+    chains: usize,
+    shown_chains: usize,
+    has_rollbacks: bool,
+    do_lower_rivals_overtake: bool,
 }
 
 impl Game {
     fn new(promise: Promise) -> Self {
         let terms = Terms { window_blocks: MIN_WINDOW_BLOCKS, ..Terms::default() };
-        Self { promise, terms, fees: 4, expects_higher: false, restarts: 0, has_short_forks: true }
+        Self {
+            promise,
+            terms,
+            fees: 4,
+            expects_higher: false,
+            restarts: 0,
+            has_short_forks: true,
+            chains: 1,
+            shown_chains: 1,
+            has_rollbacks: true,
+            do_lower_rivals_overtake: true,
+        }
     }
 
     fn openings(&self) -> Vec<Play> {
         let opening = |best, presence| Play {
-            tip: Tip { window: Window::new(&self.terms), certificate: 0 },
+            tip: Tip { window: Window::new(&self.terms), certificate: Numbered::default() },
             rollback: Rollback::Possible(0),
             presence,
             restarts_left: self.restarts,
-            best,
-            pick: None,
-            signed: 0,
-            fees_left: self.fees,
+            best: [best, 0],
+            picked: [0; 2],
+            picked_in: None,
+            signed: [0; 2],
+            fees_left: [self.fees; 2],
             expects_higher: self.expects_higher,
-            is_offered: false,
-            owed: if self.promise == Promise::AtClose { best } else { 0 },
+            offered: None,
+            owed: [if self.promise == Promise::AtClose { best } else { 0 }, 0],
             was_bought: false,
             was_rolled_back: false,
             is_moment_over: false,
@@ -166,13 +210,12 @@ impl Game {
     fn after(&self, mut play: Play, next: Move) -> Play {
         let before = play.blocks_left();
         match next {
-            Move::Show => play.best = play.highest() + 1,
+            Move::Show(it) => play.best[it.chain()] = it.number,
             Move::Contest(certificate) => play.tip.certificate = certificate,
-            Move::Mine | Move::Buy => {
-                let counts = matches!(next, Move::Mine);
-                if counts && play.is_offered {
-                    play.tip.certificate = play.signed;
-                }
+            Move::Mine | Move::Buy | Move::Overtake(_) => {
+                let counts = !matches!(next, Move::Buy);
+                let first = if let Move::Overtake(it) = next { Some(it) } else { play.offered };
+                play.tip.certificate = first.filter(|_| counts).unwrap_or(play.tip.certificate);
                 play.tip.window = play.tip.window.after(counts, &self.terms);
                 play.was_bought |= !counts;
                 play.rollback = match play.rollback {
@@ -196,7 +239,10 @@ impl Game {
                 }
             }
             Move::GuardComes => play.presence = Presence::Present,
-            Move::GuardRestarts => (play.pick, play.restarts_left) = (None, play.restarts_left - 1),
+            Move::GuardRestarts => {
+                (play.picked, play.picked_in) = Default::default();
+                play.restarts_left -= 1;
+            }
         }
         let (now, moment) = (play.blocks_left(), self.promise.blocks_left());
         let is_rollback = matches!(next, Move::RollBack { .. });
@@ -206,10 +252,10 @@ impl Game {
         play.is_moment_over |= is_rollback && before <= moment && now > moment;
         play.was_rolled_back |= is_rollback;
         if self.promise.is_void(play.was_bought, play.was_rolled_back) {
-            play.owed = 0;
+            play.owed = [0; 2];
         }
         // What can no longer matter must not tell two plays apart.
-        if play.owed == 0 || self.promise != Promise::AfterRun {
+        if play.owed == [0; 2] || self.promise != Promise::AfterRun {
             (play.was_bought, play.was_rolled_back) = (false, false);
         }
         if now <= RUN_BEGINS_AT && play.presence == Presence::NotYet {
@@ -225,7 +271,7 @@ impl Game {
         let (mut at, mut was_ever_owed) = (0, false);
         while let Some(&(play, _)) = plays.get(at) {
             let is_over = play.blocks_left() == 0 && matches!(play.rollback, Rollback::Possible(_));
-            if is_over && play.tip.certificate < play.owed {
+            if is_over && play.is_short() {
                 let came_by = |&(from, _): &(usize, Move)| plays[from].1;
                 let steps = std::iter::successors(plays[at].1, came_by);
                 let mut story = Vec::from_iter(steps.map(|it| (plays[it.0].0.blocks_left(), it.1)));
@@ -233,8 +279,8 @@ impl Game {
                 story.reverse();
                 return Some(story);
             }
-            was_ever_owed |= play.tip.certificate < play.owed;
-            for next in play.moves(self.has_short_forks).into_iter().filter(|_| !is_over) {
+            was_ever_owed |= play.is_short();
+            for next in play.moves(self).into_iter().filter(|_| !is_over) {
                 let after = self.after(play, next);
                 if seen.insert(after) {
                     plays.push((after, Some((at, next))));
@@ -260,10 +306,16 @@ impl Play {
         self.tip.window.blocks_left()
     }
 
-    fn moves(&self, has_short_forks: bool) -> Vec<Move> {
+    /// Whether the ledger would take a certificate that the promise is owed.
+    fn is_short(&self) -> bool {
+        (0..2).any(|chain| self.tip.certificate.accepts(Numbered::on(chain, self.owed[chain])))
+    }
+
+    fn moves(&self, game: &Game) -> Vec<Move> {
+        let Game { has_rollbacks, has_short_forks, chains, shown_chains, .. } = *game;
         let mut moves = Vec::new();
         match self.rollback {
-            Rollback::Possible(0) => moves.push(Move::PlanRollback),
+            Rollback::Possible(0) if has_rollbacks => moves.push(Move::PlanRollback),
             Rollback::Possible(_) => {}
             Rollback::Planned { depth, .. } => {
                 for is_noticed in [true, false] {
@@ -272,13 +324,25 @@ impl Play {
                 }
             }
         }
-        if !matches!(self.rollback, Rollback::Planned { depth, .. } if depth == FINALITY_BLOCKS as u8)
-        {
+        let is_deepest = |depth| depth == FINALITY_BLOCKS as u8;
+        let can_mine =
+            !matches!(self.rollback, Rollback::Planned { depth, .. } if is_deepest(depth));
+        if can_mine {
             moves.extend([Move::Mine, Move::Buy]);
         }
         if self.blocks_left() > 0 {
-            moves.push(Move::Show);
-            moves.extend((self.tip.certificate + 1..=self.highest() + 1).map(Move::Contest));
+            let next = self.highest() + 1;
+            moves.extend((0..shown_chains).map(|chain| Move::Show(Numbered::on(chain, next))));
+            let all =
+                (0..chains).flat_map(|chain| (1..=next).map(move |it| Numbered::on(chain, it)));
+            for contest in all.filter(|it| self.tip.certificate.accepts(*it)) {
+                let is_ahead =
+                    |it: Numbered| contest.number >= it.number || game.do_lower_rivals_overtake;
+                let is_rival =
+                    self.offered.is_some_and(|it| it.chain != contest.chain && is_ahead(it));
+                moves.push(Move::Contest(contest));
+                moves.extend((is_rival && can_mine).then_some(Move::Overtake(contest)));
+            }
             moves.extend((self.presence == Presence::NotYet).then_some(Move::GuardComes));
             moves.extend((self.restarts_left > 0).then_some(Move::GuardRestarts));
         }
@@ -286,26 +350,31 @@ impl Play {
     }
 
     fn after_the_guard(mut self) -> Self {
-        self.is_offered = false;
+        self.offered = None;
         if self.presence != Presence::Present || self.blocks_left() == 0 {
             return self;
         }
         let on_ledger = self.tip.certificate;
-        let offer;
-        let accepts = |it: &u8| *it > on_ledger;
+        let accepts = |it: &Numbered| on_ledger.accepts(*it);
         let moment = Moment {
             blocks_left: self.blocks_left(),
-            to_beat: on_ledger.rank(),
-            keeps_its_fee: self.expects_higher && self.fees_left < 2,
+            keeps_its_fee: self.expects_higher && self.fees_left[on_ledger.chain()] < 2,
         };
-        (self.pick, offer) =
-            decide(self.pick, moment, Some(&self.best).filter(|it| accepts(it)), accepts);
-        if let Some(offer) = offer {
-            if offer != self.signed && self.fees_left > 0 {
-                (self.signed, self.fees_left) = (offer, self.fees_left - 1);
+        let both = |numbers: [u8; 2]| [0, 1].map(|chain| Numbered::on(chain, numbers[chain]));
+        let certificates = both(self.picked).into();
+        let mut pick = self.picked_in.map(|stage| Pick { stage, certificates });
+        let offer = decide(&mut pick, moment, both(self.best).iter(), accepts);
+        self.picked_in = pick.as_ref().map(|it| it.stage);
+        for it in pick.into_iter().flat_map(|it| it.certificates) {
+            self.picked[it.chain()] = it.number.max(self.picked[it.chain()]);
+        }
+        if let Some(chain) = offer.map(Numbered::chain) {
+            let (signed, fees_left) = (&mut self.signed[chain], &mut self.fees_left[chain]);
+            if let Some(offer) = offer.filter(|it| it.number != *signed && *fees_left > 0) {
+                (*signed, *fees_left) = (offer.number, *fees_left - 1);
             }
             // With no fee left, either the last one that it signed lands, or that fee is free again.
-            self.is_offered = self.signed > on_ledger;
+            self.offered = Some(Numbered::on(chain, *signed)).filter(accepts);
         }
         self
     }
@@ -315,9 +384,9 @@ impl Play {
             Rollback::Planned { to, .. } => Some(&mut to.certificate),
             Rollback::Possible(_) => None,
         };
-        let picked = self.pick.as_mut().map(|it| &mut it.certificate);
-        let always = [&mut self.tip.certificate, &mut self.best, &mut self.signed, &mut self.owed];
-        always.into_iter().chain(base).chain(picked)
+        let whole = [Some(&mut self.tip.certificate), base, self.offered.as_mut()];
+        let pairs = [&mut self.best, &mut self.picked, &mut self.signed, &mut self.owed];
+        whole.into_iter().flatten().map(|it| &mut it.number).chain(pairs.into_iter().flatten())
     }
 
     fn highest(mut self) -> u8 {
@@ -330,6 +399,12 @@ impl Play {
             Rollback::Planned { to, .. } => to.certificate,
             Rollback::Possible(_) => self.tip.certificate,
         };
+        // Nor does a chain matter that is ruled out for good.
+        if let Some(other) = floor.chain.map(|it| usize::from(1 - it)) {
+            (self.best[other], self.signed[other], self.owed[other]) = (0, 0, 0);
+            (self.picked[other], self.fees_left[other]) = (0, 0);
+        }
+        let floor = floor.number;
         let in_use = self.certificates().fold(0u32, |all, it| all | 1 << (*it).max(floor));
         for certificate in self.certificates() {
             let lower = in_use & ((1 << (*certificate).max(floor)) - 1);
@@ -384,10 +459,47 @@ fn with_short_forks_a_restart_costs_no_more_than_a_window() {
     Game { fees: 8, restarts: 1, ..Game::new(Promise::AtEnd) }.assert_safe();
 }
 
+const FEES: [(Promise, u8); 3] =
+    [(Promise::BeforeRun, 2), (Promise::AfterRun, 3), (Promise::AtEnd, 4)];
+
+#[test]
+fn a_rival_chain_costs_no_fee_however_often_rollbacks_erase_it() {
+    let game = |(promise, fees)| Game { fees, chains: 2, ..Game::new(promise) };
+    FEES.map(game).iter().for_each(Game::assert_safe);
+}
+
+#[test]
+fn a_guard_that_is_shown_both_chains_saves_its_best_of_the_one_that_wins() {
+    let game = |(promise, fees)| Game {
+        fees,
+        chains: 2,
+        shown_chains: 2,
+        has_rollbacks: false,
+        ..Game::new(promise)
+    };
+    FEES.map(game).iter().for_each(Game::assert_safe);
+}
+
+/// As the ledger's queue has it, only a rival with no lower number overtakes a contest.
+#[test]
+#[ignore = "it searches 40 million positions"]
+fn it_does_so_under_any_rollbacks() {
+    let game = |(promise, fees)| Game {
+        fees,
+        chains: 2,
+        shown_chains: 2,
+        do_lower_rivals_overtake: false,
+        ..Game::new(promise)
+    };
+    std::thread::scope(|scope| {
+        FEES.map(game).map(|it| drop(scope.spawn(move || it.assert_safe())))
+    });
+}
+
 #[test]
 fn each_of_those_fees_is_needed() {
-    for (promise, fees) in [(Promise::BeforeRun, 1), (Promise::AfterRun, 2), (Promise::AtEnd, 3)] {
-        assert!(Game { fees, ..Game::new(promise) }.loss().is_some(), "{promise:?}");
+    for (promise, fees) in FEES {
+        assert!(Game { fees: fees - 1, ..Game::new(promise) }.loss().is_some(), "{promise:?}");
     }
 }
 

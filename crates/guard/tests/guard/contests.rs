@@ -6,6 +6,7 @@ use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Certificate, Entry, Operation, Phase};
 use headwater_guard::{Guard, Knowledge, reserve_amount};
 use headwater_ledger::{Erased, Flood, Rollback, testkit};
+use headwater_mutants::with_mutant;
 
 use crate::world::{EUR, STAKE, WINDOW, World};
 
@@ -309,5 +310,43 @@ fn a_pick_that_a_rival_rules_out_earns_a_liar_no_more_contests() {
         world.step();
         on_ledger(&world) != before
     };
-    assert_eq!(Vec::from_iter((1..=left).rev().filter(has_contest)), [left, 26, 13, 3]);
+    assert_eq!(Vec::from_iter((1..=left).rev().filter(has_contest)), [26, 13, 3]);
+}
+
+/// It knows two chains when the run begins, and the ledger has the one that a rollback then erases.
+#[test]
+fn what_is_known_of_either_chain_before_the_run_outlasts_floods_and_rollbacks() {
+    erase_the_picks_chain();
+    assert!(with_mutant("pick-one-chain", erase_the_picks_chain).is_none());
+}
+
+fn erase_the_picks_chain() {
+    let mut world = World::funded(&[2]);
+    let (head, cheat) = (&mut world.heads[0], testkit::key("cheat", 0));
+    let (stale, mut other) = (head.best.clone(), head.script.clone());
+    other.withdraw(0, Entry::new(1, head.funds(0)));
+    let [decoy, rival] = [(); 2].map(|()| other.certify());
+    let lower = (0..3).map(|_| head.certify()).last().unwrap();
+    head.script.pay(0, 1, 400);
+    head.certify();
+    head.members[1].own = Some(rival);
+    head.leave_only(1);
+    world.close_stale(0, stale);
+    (0..WINDOW - 26).for_each(|_| drop(world.ledger.mine()));
+    world.post(&cheat, fee(), Operation::Contest { certificate: decoy });
+    world.ledger.mine();
+    assert_eq!(blocks_left(&world), 26);
+    world.step();
+
+    world.roll_back(2, Erased::Drop);
+    world.post(&cheat, fee(), Operation::Contest { certificate: lower.clone() });
+    world.ledger.mine();
+    assert_eq!(on_ledger(&world), lower);
+    world.run(blocks_left(&world) - 13);
+    for _ in 0..20 {
+        (0..2).for_each(|_| buy_a_block(&mut world));
+        world.run(FINALITY_BLOCKS);
+        roll_back(&mut world, FINALITY_BLOCKS);
+    }
+    assert_settles_on_best(world);
 }

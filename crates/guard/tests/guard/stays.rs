@@ -71,6 +71,22 @@ fn stayers_land_the_stay_at_once_for_one_fee_and_all_pay_its_pages() {
 }
 
 #[test]
+fn an_erased_stay_lands_again_however_deep_it_lay_and_however_often() {
+    let story = || {
+        let mut world = closed(0);
+        agree(&mut world);
+        world.run_until(WINDOW, is_window_over);
+        for depth in 2..=FINALITY_BLOCKS {
+            world.run(depth);
+            assert!(has_stayed(&world), "before a rollback of {depth}");
+            world.roll_back(depth, Erased::Drop);
+        }
+    };
+    story();
+    assert_eq!(with_mutant("an-erased-stay-counts-as-refused", story), None);
+}
+
+#[test]
 fn a_stay_that_is_signed_in_the_last_block_replaces_the_guards_own_settlement() {
     let mut world = closed(0);
     world.run_until(WINDOW, is_window_over);

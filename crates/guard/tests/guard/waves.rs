@@ -1,6 +1,6 @@
 //! How long 400 heads take to leave when all are closed stale, at once or in two waves.
 //!
-//! `docs/mass-exit.md` has these figures. `--no-capture` prints them.
+//! `docs/operate/mass-exit.md` has these figures. `--no-capture` prints them.
 
 use headwater_format::Phase;
 

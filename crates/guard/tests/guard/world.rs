@@ -82,6 +82,7 @@ impl Head {
         let knows = Knowledge {
             wanted_trace: None,
             trace_payers: &[],
+            verified: &[],
             list: &|_| None,
             best: Some(&self.best),
             own: Some(member.own.as_ref().unwrap_or(&self.best)),

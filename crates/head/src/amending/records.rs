@@ -1,6 +1,6 @@
 //! How the log keeps what a member knows of amendments.
 //!
-//! Release 0.8.0 runs again if a staged one keeps failing. It opens no log with a new kind of record,
+//! The installed release guards if a staged one keeps failing. 0.9.0 opens no log with a new kind of record,
 //! and drops an `Amending` record that has more than its [`Facts`]. So the [`Notes`] go in the
 //! `Closers` record, which has no other use until the head closes, when they are needed no more.
 

@@ -5,6 +5,7 @@
 mod tests;
 
 use headwater_format::CheckpointRef;
+use headwater_mutants::mutant;
 use headwater_state::Image;
 
 use super::turns::DiskTurns;
@@ -16,9 +17,14 @@ use crate::timing::WRITE_GAP_US;
 /// The share of the work between two checkpoints in which one is written. A restart may have to
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;
+/// While the disk is slow, writing takes this many times as long. It still ends before the next is due.
+const SLOW_DISK_STRETCH: f64 = 2.5;
 const MAX_STEPS_PER_JOB: usize = 32;
 /// A checkpoint this old is proposed at once, as the log must keep all the work since the last.
 const OLDEST_UNPROPOSED_AGE: f64 = 2.0;
+/// So is one that lacks this many entries. Wide transfers make those for little work, and a restart
+/// takes five times as long to replay one as to load it.
+const MOST_LACKED_ENTRIES: u64 = 2_000_000;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
@@ -29,13 +35,16 @@ pub(super) struct CheckpointWriter {
     wrote_us: u64,
     /// When the newest would have been finished, had it been written gently.
     rests_until_us: Option<u64>,
+    /// About how many the newest has.
+    entries: u64,
 }
 
 struct Writing {
     number: u64,
     taken: usize,
-    /// Above zero if the member restarted or was catching up.
-    first_age: f64,
+    /// The share of its steps that should be taken at that age of the checkpoint.
+    due: f64,
+    age: f64,
 }
 
 impl CheckpointWriter {
@@ -57,8 +66,11 @@ impl CheckpointWriter {
 
     /// No checkpoint falls due until the last is agreed. Without a rest, heavy traffic would have one
     /// every few seconds, each at the cost of a second's rounds. See `journal/decisions/following-the-peak.md`.
-    pub fn rest(&mut self, age: f64, is_log_over_limit: bool, out: &mut Outbox) {
-        let is_needed = is_log_over_limit || age >= OLDEST_UNPROPOSED_AGE;
+    pub fn rest(&mut self, view: &View, is_log_over_limit: bool, out: &mut Outbox) {
+        let is_outgrown = view.entry_count >= self.entries + MOST_LACKED_ENTRIES
+            && !mutant("rest-while-the-state-grows");
+        let is_needed =
+            is_log_over_limit || is_outgrown || view.checkpoint_age >= OLDEST_UNPROPOSED_AGE;
         if self.rests_until_us.take_if(|at_us| is_needed || out.reached_or_wake(*at_us)).is_some() {
             out.poll_again();
         }
@@ -78,7 +90,8 @@ impl CheckpointWriter {
             }
             self.writing = None;
         } else if self.writing.as_ref().is_none_or(|it| it.number != number) {
-            self.writing = Some(Writing { number, taken: 0, first_age: view.checkpoint_age });
+            self.entries = view.entry_count;
+            self.writing = Some(Writing { number, taken: 0, due: 0.0, age: view.checkpoint_age });
         }
     }
 
@@ -92,12 +105,16 @@ impl CheckpointWriter {
     ) {
         let steps = image.steps;
         let writing = self.writing.as_mut().filter(|it| it.taken < steps && !self.is_job_running);
-        let Some(Writing { taken, first_age, .. }) = writing else { return };
+        let Some(Writing { taken, due, age: last_age, .. }) = writing else { return };
         // It keeps the log from being cut, or the next checkpoint from falling due.
         let is_pressing = is_log_over_limit || age >= 1.0;
-        let due = ((age - *first_age) / WRITING_SHARE * steps as f64) as usize;
+        let gives_way = out.is_disk_slow() && !mutant("checkpoint-ignores-a-slow-disk");
+        let stretch = if gives_way { SLOW_DISK_STRETCH } else { 1.0 };
+        *due += (age - std::mem::replace(last_age, age)) / (WRITING_SHARE * stretch);
+        let (due, gap_us) =
+            ((*due * steps as f64) as usize, (WRITE_GAP_US as f64 * stretch) as u64);
         let owed = if is_pressing { usize::MAX } else { due.saturating_sub(*taken) };
-        if owed < MAX_STEPS_PER_JOB && !turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out) {
+        if owed < MAX_STEPS_PER_JOB && !turns.reached_or_wake(self.wrote_us, gap_us, out) {
             return;
         }
         let (count, is_first) = (owed.clamp(1, MAX_STEPS_PER_JOB).min(steps - *taken), *taken == 0);

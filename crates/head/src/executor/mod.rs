@@ -1,10 +1,11 @@
 //! The head's state, and the stage that runs rounds on it. Nothing else changes it.
 //!
 //! Invariant: every round that the view shows has been handed to the log, in order. The state
-//! itself is further by at most one round, or by rounds that a follower's log already has.
+//! itself is further by at most two rounds, or by rounds that a follower's log already has.
 
 mod checkpoints;
 mod retry;
+mod running;
 mod said;
 mod turns;
 mod upkeep;
@@ -22,12 +23,14 @@ use parking_lot::RwLock;
 
 use self::checkpoints::CheckpointWriter;
 pub(crate) use self::retry::Retry;
+use self::running::Running;
 pub(crate) use self::said::Said;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
 use crate::interface::Effect;
-use crate::jobs::state::{FullRound, Ran, SharedState, View, run_chosen};
+use crate::jobs::parting::Inherited;
+use crate::jobs::state::{FullRound, Plain, Ran, SharedState, View, run_chosen};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
 use crate::outbox::Outbox;
@@ -36,11 +39,7 @@ use crate::timing::{DISK_RETRY_US, STUCK_US};
 /// How the state may be ahead of the view.
 enum Lead {
     None,
-    Job {
-        since_us: u64,
-        /// The last round that it takes from the log, which is to get it again. Zero for a new round.
-        replays: u64,
-    },
+    Job(Running),
     /// A leader was deposed while this round ran. It counts once the next leader has logged it.
     Unlogged(Box<(Executed, View)>),
 }
@@ -81,6 +80,8 @@ pub(crate) struct Executor {
     taught: (u64, Hash),
     /// What the log says that the next round is made of, and where.
     chosen: Option<(Arc<Chosen>, LogPosition)>,
+    /// Until the first load takes it.
+    pub inherited: Option<Inherited>,
 }
 
 impl Executor {
@@ -90,6 +91,7 @@ impl Executor {
         let chosen = chosen.map(|chosen| (chosen, LogPosition::default()));
         Self {
             chosen,
+            inherited: None,
             identity,
             slot,
             loads,
@@ -138,6 +140,7 @@ impl Executor {
                 saved,
                 settled,
                 chosen: self.chosen.clone().map(|(chosen, _)| chosen),
+                inherited: self.inherited.take(),
             });
         }
     }
@@ -164,6 +167,10 @@ impl Executor {
     /// No round is lacking any more, so there is no reason to back off.
     pub fn on_rounds_mended(&mut self) {
         self.load_retry.end_wait();
+    }
+
+    pub fn is_loading(&self) -> bool {
+        matches!(self.slot, Slot::Loading { .. } | Slot::Outdated { .. })
     }
 
     pub fn cannot_load(&self) -> bool {
@@ -219,14 +226,40 @@ impl Executor {
     /// Starts the next round. A small one runs at once, as the trip to another thread would take
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
-        let state = self.begin_job(0, out);
+        assert!(self.is_idle(), "rounds run one at a time, on a loaded state");
         if round.is_below(self.identity.tuning.inline_transfers)
-            && let Some(mut state) = state.try_write()
+            && let Some(mut state) = self.loaded_mut().state.try_write()
         {
             return Some(round.run(&mut state, certified));
         }
-        out.run(Task::Execute { load: self.loads, state, round, certified });
+        let state = self.begin_job(0, out);
+        out.run(Task::Execute { load: self.loads, state, round, certified, after: None });
         None
+    }
+
+    /// Whether a job is running the next round, and none waits behind it.
+    pub fn can_queue(&self) -> bool {
+        self.loaded().is_some_and(|it| matches!(&it.lead, Lead::Job(jobs) if jobs.has_room()))
+    }
+
+    /// Has the round after the next run at once, if the next one's header turns out as `after`.
+    pub fn queue(&mut self, round: FullRound, after: Plain, certified: u64, out: &mut Outbox) {
+        let (load, loaded) = (self.loads, self.loaded_mut());
+        let Lead::Job(running) = &mut loaded.lead else { panic!("it waits behind a job") };
+        running.on_queued();
+        let (state, after) = (loaded.state.clone(), Some(after));
+        out.run(Task::Execute { load, state, round, certified, after });
+    }
+
+    /// For a job that was to run a new round. Each of those that it returns goes to [`Self::on_ran`].
+    pub fn on_job_ended(&mut self, ran: Option<Box<Ran>>, out: &Outbox) -> Vec<Ran> {
+        let (executed, loaded) = (self.executed(), self.loaded_mut());
+        let Lead::Job(running) = &mut loaded.lead else { panic!("no job was running") };
+        let rounds = running.on_ended(ran, executed, out.now_us());
+        if running.is_over() {
+            loaded.lead = Lead::None;
+        }
+        rounds
     }
 
     /// Starts on the next rounds. Each one's result goes to [`Self::on_ran`].
@@ -238,7 +271,7 @@ impl Executor {
     fn begin_job(&mut self, replays: u64, out: &Outbox) -> SharedState {
         assert!(self.is_idle(), "rounds run one at a time, on a loaded state");
         let loaded = self.loaded_mut();
-        loaded.lead = Lead::Job { since_us: out.now_us(), replays };
+        loaded.lead = Lead::Job(Running::new(out.now_us(), replays));
         loaded.state.clone()
     }
 
@@ -252,7 +285,10 @@ impl Executor {
         self.said = Said::in_round(executed);
         let loaded = self.loaded_mut();
         assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
-        (loaded.view, loaded.lead) = (view, Lead::None);
+        loaded.view = view;
+        if !matches!(&loaded.lead, Lead::Job(running) if running.replays == 0) {
+            loaded.lead = Lead::None;
+        }
         self.log_round(&executed.round, out)
     }
 
@@ -281,7 +317,7 @@ impl Executor {
     /// The last round that this member takes to be in its log.
     pub fn last_logged(&self) -> u64 {
         match self.loaded().map(|loaded| &loaded.lead) {
-            Some(&Lead::Job { replays, .. }) => replays.max(self.executed()),
+            Some(Lead::Job(running)) => running.replays.max(self.executed()),
             _ => self.executed(),
         }
     }
@@ -304,7 +340,7 @@ impl Executor {
         let (executed, view) = match std::mem::replace(&mut loaded.lead, Lead::None) {
             Lead::None => replay::run_one(&loaded.state, round, checked)?,
             Lead::Unlogged(ran) => *ran,
-            Lead::Job { .. } => panic!("rounds run one at a time"),
+            Lead::Job(_) => panic!("rounds run one at a time"),
         };
         let logged_at = self.on_ran(&executed, view, out);
         Some((executed, logged_at))
@@ -343,8 +379,8 @@ impl Executor {
 
     /// When the job that is running will have taken too long.
     pub fn stuck_at_us(&self) -> Option<u64> {
-        let Lead::Job { since_us, .. } = self.loaded()?.lead else { return None };
-        Some(since_us + STUCK_US)
+        let Lead::Job(running) = &self.loaded()?.lead else { return None };
+        Some(running.since_us + STUCK_US)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -424,7 +460,7 @@ impl Executor {
             if let Some(image) = view.image.as_ref().filter(|image| may_write(image.number, out)) {
                 self.checkpoints.write_more(image, age, is_log_over_limit, turns, out);
             }
-            self.checkpoints.rest(age, is_log_over_limit, out);
+            self.checkpoints.rest(view, is_log_over_limit, out);
         }
     }
 

@@ -35,6 +35,7 @@ use crate::evidence::Evidence;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::outbox::Outbox;
 use crate::request::{Sender, Ticket};
+use crate::timing::LONGEST_LOAD_US;
 
 /// A client that keeps within its share may go this far past the limits, which others have filled.
 const SHARE_HEADROOM: usize = 2;
@@ -158,6 +159,12 @@ impl Intake {
             let untaken =
                 replies.questions.extract_if(.., |it| it.1.without_history() != Answer::Unknown);
             replies.answers.extend(untaken.map(|it| (it.0, Answer::Refused(Refusal::Amending))));
+        }
+        // Look-ups would take the disk and the cores from the load, for which the whole head waits.
+        if evidence.is_loading && !mutant("look-up-while-loading") {
+            let refusal = Answer::Refused(Refusal::CatchingUp);
+            let untaken = replies.questions.extract_if(.., |it| it.1.without_history() == refusal);
+            replies.answers.extend(untaken.map(|it| (it.0, refusal)));
         }
         out.answer(replies.answers);
         self.verdicts.ask_all(Asker::Clients, replies.questions, evidence, out);
@@ -286,7 +293,9 @@ impl Intake {
         replies.questions.extend(is_over.then(|| self.logged.give_up()).into_iter().flatten());
         self.resends.answer(std::mem::take(&mut replies.answers), out);
         self.review(progress, evidence, out);
-        self.refuse_early(wait_us, &mut replies, out);
+        // A load ends by itself, while catching up may have to wait for a peer.
+        let is_loading = progress.is_loading && !mutant("refuse-while-loading");
+        self.refuse_early(if is_loading { LONGEST_LOAD_US } else { wait_us }, &mut replies, out);
         self.reply(replies, evidence, out);
         self.screen_again(self.identity.tuning.longest_silence_us(), evidence, out);
     }
@@ -323,12 +332,19 @@ impl Intake {
         for it in self.screen.take_overdue(patience_us, out) {
             self.refuse(it.submission(), Refusal::Stalled, &mut replies);
         }
+        if !evidence.is_exposed {
+            self.verdicts.look_up(self.screen.take_look_ups(out), evidence, out);
+        }
         self.reply(replies, evidence, out);
     }
 
     fn on_verdicts(&mut self, asker: Asker, verdicts: Vec<(Question, Answer)>, out: &mut Outbox) {
         let tickets = match asker {
             Asker::Clients(tickets) => tickets,
+            Asker::Screened(tickets) => {
+                let answers = tickets.into_iter().zip(verdicts.into_iter().map(|it| it.1));
+                return out.answer(self.screen.take_saved(answers));
+            }
             Asker::Logged(all) => {
                 return self.logged.on_verdicts(all.into_iter().zip(verdicts), out);
             }

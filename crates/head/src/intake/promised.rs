@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::joiners::rekeyed_by;
 use bytes::Bytes;
-use headwater_format::{Address, Chunk, Invalid, PublicKey, Transfer, TransferId};
+use headwater_format::{Address, Chunk, EntryId, Invalid, PublicKey, Transfer, TransferId};
 use headwater_state::Checked;
 use headwater_state::State;
 use headwater_store::Skipped;
@@ -19,6 +19,8 @@ use crate::jobs::open_rounds::Unmade;
 struct Known {
     /// With the number of open copies.
     open: BTreeMap<TransferId, (usize, Bytes)>,
+    /// The makers of their inputs that were only watched when it started.
+    watched: Vec<Bytes>,
     /// Those that have ended unsaved, as the log has them.
     skipped: Skipped,
     /// What rounds that the settlement has left out had made.
@@ -43,6 +45,22 @@ impl Promised {
     /// The bytes of one that has no outcome yet.
     pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
         self.0.lock().open.get(id).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// What those with no outcome yet spend, and their makers. Each has its owner if one of them makes it.
+    pub fn pending_inputs(&self) -> Vec<(EntryId, Option<PublicKey>)> {
+        let (known, mut made, mut inputs) = (self.0.lock(), BTreeMap::new(), Vec::new());
+        let all = known.open.values().map(|it| &it.1).chain(&known.watched);
+        for (id, Transfer { body, .. }) in all.flat_map(|it| Transfer::decode_with_id(it)) {
+            let ids = (0..).map(|at| EntryId::of_output(id, at));
+            made.extend(ids.zip(body.outputs.iter().map(|it| it.address.owner)));
+            inputs.extend_from_slice(body.money_inputs());
+        }
+        inputs.into_iter().map(|id| (id, made.get(&id).copied())).collect()
+    }
+
+    pub(super) fn watch(&self, maker: &[u8]) {
+        self.0.lock().watched.push(Bytes::copy_from_slice(maker));
     }
 
     pub fn has_pending(&self) -> bool {

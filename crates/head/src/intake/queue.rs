@@ -15,8 +15,11 @@ use crate::jobs::Task;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
-/// Fewer submissions than this wait for the check that is running.
-const SECOND_BATCH: usize = 256;
+/// Fewer submissions than this wait for the check that is running. With more, a busy member's
+/// second core would idle, and its peers would get the transfers in lumps that they cannot share out.
+const SECOND_BATCH: usize = 24;
+/// A burst is checked in batches of up to this many, however small rounds have been.
+const BURST_BATCH: usize = 256;
 /// One large batch pays only if about three in four pass.
 const CLEAN_BATCHES: usize = 8;
 
@@ -59,11 +62,12 @@ impl CheckQueue {
 
     pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
         let full_batch = round_size.share(STREAMS_PER_ROUND).max(SECOND_BATCH);
+        let most = full_batch.max(BURST_BATCH.min(self.unchecked.len() / 2));
         // While one check runs, the next batch grows, and larger batches are cheaper.
         while self.unchecked.len() >= full_batch
             || (self.checking.is_empty() && !self.unchecked.is_empty())
         {
-            let count = self.unchecked.len().min(full_batch);
+            let count = self.unchecked.len().min(most);
             let (clients, transfers): (_, Vec<_>) = self.unchecked.drain(..count).unzip();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { clients, checked: None });

@@ -3,7 +3,7 @@
 //! Invariant: a transfer is turned away only for a reason that held at a saved snapshot. One that
 //! fails against unsaved work waits until that work is saved, and is judged again.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use headwater_format::{Address, Answer, Invalid, Refusal};
@@ -14,9 +14,13 @@ use headwater_step::weight;
 use super::queue::Submission;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
+use crate::timing::LOOK_UP_AFTER_US;
 
 /// After this many waits, each for another reason, a transfer is refused as it stands.
 const MAX_WAITS: u8 = 4;
+
+/// In one job.
+const MAX_LOOK_UPS: usize = 256;
 
 /// A client's transfer whose signatures have been checked.
 pub(super) struct Candidate {
@@ -27,11 +31,12 @@ pub(super) struct Candidate {
     waits: u8,
     /// When it first failed, and why it failed last.
     failed: Option<(u64, Objection)>,
+    is_looked_up: bool,
 }
 
 impl Candidate {
     pub fn new(ticket: Ticket, checked: Checked, only_at: Option<Arc<[Address]>>) -> Self {
-        Self { ticket, checked, only_at, waits: 0, failed: None }
+        Self { ticket, checked, only_at, waits: 0, failed: None, is_looked_up: false }
     }
 
     pub fn weight(&self) -> usize {
@@ -71,6 +76,8 @@ pub(super) struct Screen {
     /// The final height at which a transfer last asked for a round, to raise the head's.
     asked_height: u64,
     wants_round: bool,
+    /// When to look up those that wait. None while history has the last such question.
+    look_up_at_us: Option<u64>,
 }
 
 impl Screen {
@@ -88,6 +95,7 @@ impl Screen {
             weight: 0,
             asked_height: 0,
             wants_round: false,
+            look_up_at_us: Some(0),
         }
     }
 
@@ -225,6 +233,46 @@ impl Screen {
         self.earliest_us = self.waiting.iter().map(|it| it.since_us).min().unwrap_or(u64::MAX);
         self.weight -= overdue.iter().map(|it| it.candidate.weight()).sum::<usize>();
         overdue.into_iter().map(|it| it.candidate).collect()
+    }
+
+    /// One that lacks an input may be a resend of a saved transfer, which must not wait for a round that
+    /// a stall holds up. Each is given once, and no more until [`Self::take_saved`] is called.
+    pub fn take_look_ups(&mut self, out: &mut Outbox) -> Vec<Submission> {
+        let due_us = self.look_up_at_us.filter(|_| !self.waiting.is_empty());
+        if !due_us.is_some_and(|it| out.reached_or_wake(it)) || mutant("resends-wait-for-rounds") {
+            return Vec::new();
+        }
+        let (now_us, lack) = (out.now_us(), Objection::Invalid(Invalid::InputMissing));
+        let is_due = |it: &&mut Candidate| {
+            let is_old = |(since_us, why)| why == lack && since_us + LOOK_UP_AFTER_US <= now_us;
+            !it.is_looked_up && it.failed.is_some_and(is_old)
+        };
+        let due = self.waiting.iter_mut().map(|it| &mut it.candidate).filter(is_due);
+        let found = Vec::from_iter(due.take(MAX_LOOK_UPS).map(|it| {
+            it.is_looked_up = true;
+            it.submission()
+        }));
+        self.look_up_at_us = found.is_empty().then_some(now_us + LOOK_UP_AFTER_US);
+        self.look_up_at_us.into_iter().for_each(|it| out.wake_by(it));
+        found
+    }
+
+    /// Given history's answers to those, returns the ones that end a wait.
+    pub fn take_saved(
+        &mut self,
+        answers: impl Iterator<Item = (Ticket, Answer)>,
+    ) -> Vec<(Ticket, Answer)> {
+        let saved =
+            HashMap::<_, _>::from_iter(answers.filter(|it| matches!(it.1, Answer::Saved { .. })));
+        let mut ended = Vec::new();
+        self.waiting.retain(|Waiting { candidate, .. }| {
+            let Some(answer) = saved.get(&candidate.ticket) else { return true };
+            self.weight -= candidate.weight();
+            ended.push((candidate.ticket, *answer));
+            false
+        });
+        self.look_up_at_us = Some(0);
+        ended
     }
 
     pub fn prefetch(&self, checked: &Checked) {

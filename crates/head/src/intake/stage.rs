@@ -22,6 +22,9 @@ use crate::jobs::{Job, Task};
 use crate::outbox::Outbox;
 use crate::request::Sender;
 
+/// With light rounds, a turn may be small with this many times more transfers open than it may judge.
+const OPEN_PER_JUDGED: usize = 16;
+
 pub(crate) enum Mail {
     Submitted {
         transfers: Vec<Submission>,
@@ -46,8 +49,7 @@ pub(crate) enum Mail {
         me: usize,
     },
     Joiners(Vec<PublicKey>),
-    /// A stay has dropped these entries unspent.
-    PaidOut(Vec<headwater_format::EntryId>),
+    PaidOut(headwater_store::PaidOut),
 }
 
 impl Mail {
@@ -71,6 +73,7 @@ pub(crate) struct Progress {
     pub final_height: u64,
     /// None with no state, or else whether it is current.
     pub state: Option<bool>,
+    pub is_loading: bool,
     /// Some time after a final `Settle`, a member answers whatever it still lacks.
     pub gives_up: bool,
 }
@@ -261,8 +264,9 @@ impl IntakeStage {
             round_size: lanes.as_deref().map(Lanes::round_size).unwrap_or_default(),
         };
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
-        let is_small = self.waiting.transfers < self.inline_transfers
-            && turn.mail.iter().map(Mail::work).sum::<usize>() < self.inline_transfers;
+        let work = turn.mail.iter().map(Mail::work).sum();
+        let is_light = turn.round_size.is_below(self.inline_transfers);
+        let is_small = is_small(work, self.waiting.transfers, is_light, self.inline_transfers);
         match is_small && !may_wait {
             true => self.on_turn_taken(turn.take(), lanes, out),
             false => out.run(Task::Intake(Box::new(|| turn.take()))),
@@ -302,4 +306,18 @@ impl IntakeStage {
             out.wake_by(own.wake_at_us());
         }
     }
+}
+
+/// A turn answers about one round's transfers, however many are open. Only a stall's touches all.
+/// The trips to another thread would add a whole step to each wait.
+fn is_small(work: usize, open: usize, are_rounds_light: bool, inline: usize) -> bool {
+    let most_open = inline.saturating_mul(if are_rounds_light { OPEN_PER_JUDGED } else { 1 });
+    work < inline && open < most_open
+}
+
+#[test]
+fn a_busy_member_keeps_its_turns_while_rounds_are_light() {
+    assert!(is_small(20, 700, true, 256) && !is_small(20, 700, false, 256));
+    assert!(!is_small(256, 700, true, 256) && !is_small(20, 5_000, true, 256));
+    assert!(!is_small(0, 0, true, 0) && is_small(9, 9, true, usize::MAX));
 }

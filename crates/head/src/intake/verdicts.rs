@@ -6,7 +6,7 @@ use headwater_format::{Answer, Refusal};
 use headwater_step::{MAX_OPEN_WEIGHT, weight};
 use headwater_store::Caller;
 
-use super::Promised;
+use super::{Promised, Submission};
 use crate::evidence::Evidence;
 use crate::jobs::Task;
 use crate::jobs::verdicts::{Asker, Question};
@@ -94,6 +94,19 @@ impl Verdicts {
             };
             let (who, batch) = std::iter::from_fn(|| questions.next_if(&mut fits)).unzip();
             self.ask(asker(who), batch, evidence, out);
+        }
+    }
+
+    /// The screen bounds these, and keeps its transfers meanwhile.
+    pub fn look_up(&mut self, screened: Vec<Submission>, evidence: Evidence, out: &mut Outbox) {
+        let question = |(ticket, bytes): Submission| {
+            let mut question = Question::ran(&bytes, None);
+            question.caller = self.caller_of(ticket);
+            (ticket, question)
+        };
+        let (tickets, questions): (Vec<_>, _) = screened.into_iter().map(question).unzip();
+        if !tickets.is_empty() {
+            self.ask(Asker::Screened(tickets), questions, evidence, out);
         }
     }
 

@@ -13,11 +13,12 @@ impl Job {
         matches!(self.0, Task::CheckChunks { .. })
     }
 
-    /// How many it checks.
+    /// How many it checks or runs.
     pub fn transfers(&self) -> usize {
         match &self.0 {
             Task::CheckChunks { chunks, .. } => chunks.iter().map(|it| it.chunk.count()).sum(),
             Task::CheckSubmissions { transfers, .. } => transfers.len(),
+            Task::Execute { round, .. } => round.checked.iter().map(|it| it.transfers.len()).sum(),
             _ => 0,
         }
     }

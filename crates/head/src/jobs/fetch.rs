@@ -23,11 +23,13 @@ const PACKING_LEVEL: i32 = -3;
 struct Rounds<'a> {
     db: &'a Database,
     unwritten: Unwritten,
+    last: u64,
 }
 
 impl Rounds<'_> {
     fn certified(&self) -> u64 {
-        self.db.certified().max(self.unwritten.certified()).unwrap_or(self.db.rounds().start - 1)
+        let certified = self.db.certified().max(self.unwritten.certified());
+        certified.unwrap_or(self.db.rounds().start - 1).min(self.last)
     }
 
     fn replayable(&self, number: u64) -> io::Result<Option<FetchedRound>> {
@@ -46,9 +48,25 @@ impl Rounds<'_> {
     }
 }
 
-pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Result<Found> {
+/// It gives nothing of a snapshot after `last`.
+pub(crate) fn find(
+    db: &Database,
+    unwritten: Unwritten,
+    asked: Fetch,
+    last: u64,
+) -> io::Result<Found> {
+    let last = if mutant("serve-the-left-out-a-later-life") { u64::MAX } else { last };
+    let reaches = match asked {
+        Fetch::Rounds { from } => from,
+        Fetch::History { until, .. } => until.saturating_sub(1),
+        Fetch::Index { checkpoint } | Fetch::Pieces { checkpoint, .. } => checkpoint,
+        Fetch::Receipt { .. } | Fetch::Held | Fetch::Skipped { .. } => u64::MAX,
+    };
     match asked {
-        Fetch::Rounds { from } => find_rounds(&Rounds { db, unwritten }, from, false).map(packed),
+        _ if reaches > last => Ok(Found::Nothing),
+        Fetch::Rounds { from } => {
+            find_rounds(&Rounds { db, unwritten, last }, from, false).map(packed)
+        }
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
         Fetch::Receipt { .. } => Ok(Found::Nothing),
         Fetch::Held => Ok(Found::Held(db.held_history())),
@@ -58,7 +76,7 @@ pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Res
         }),
         Fetch::Index { checkpoint } => match db.checkpoint_index(checkpoint)? {
             Some(index) => Ok(Found::Index(index)),
-            None => find_earlier_checkpoint(db, checkpoint),
+            None => find_earlier_checkpoint(db, checkpoint, last),
         },
         Fetch::Pieces { checkpoint, from } => {
             let (mut pieces, mut bytes) = (Vec::new(), 0);
@@ -91,12 +109,12 @@ pub(crate) fn unpacked(found: Found) -> Found {
 
 /// A member that catches up may pass a checkpoint without writing it. Its log then starts at an
 /// earlier one, which is of use to others only with a certificate that names it.
-fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
+fn find_earlier_checkpoint(db: &Database, missing: u64, last: u64) -> io::Result<Found> {
     let own = anchor(db, missing);
     if own == 0 {
         return Ok(Found::Nothing);
     }
-    for number in own + 1..=db.certified().unwrap_or(0) {
+    for number in own + 1..=db.certified().unwrap_or(0).min(last) {
         let Some(certificate) = db.certificate(number)? else { continue };
         match certificate.header.checkpoint.number.cmp(&own) {
             Ordering::Less => {}
@@ -109,7 +127,7 @@ fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
 
 /// For this node itself.
 pub(super) fn read_log(db: &Database, from: u64) -> io::Result<Found> {
-    find_rounds(&Rounds { db, unwritten: Unwritten::default() }, from, true)
+    find_rounds(&Rounds { db, unwritten: Unwritten::default(), last: u64::MAX }, from, true)
 }
 
 /// It goes past its size only by one round, unless it `must_end_certified`.

@@ -67,7 +67,7 @@ pub(crate) struct FillProgress {
     pub final_from: Option<u64>,
     /// Some file gives errors.
     pub has_unread: bool,
-    pub header_to_sync: Option<u64>,
+    pub checkpoint_to_sync: Option<u64>,
 }
 
 /// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
@@ -144,7 +144,7 @@ impl FillJob {
             holes,
             final_from,
             has_unread: db.has_unread(),
-            header_to_sync: db.header_to_sync(),
+            checkpoint_to_sync: db.checkpoint_to_sync(),
         }
     }
 }

@@ -1,23 +1,19 @@
 //! Rebuilds a member's state from its newest usable checkpoint and its log.
 
+use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, mpsc};
-use std::{io, thread};
+use std::sync::Arc;
 
-use headwater_format::{CheckpointRef, Chunk, Manifest, Round};
-use headwater_state::{Pages, Recalled, State};
+use headwater_format::{CheckpointRef, Manifest, Round};
+use headwater_state::{Pages, State};
 use headwater_step::{Executed, LogEnd};
-use headwater_store::{Chosen, Database, FetchedRound, Summary, is_damage};
+use headwater_store::{Chosen, Database, Summary, is_damage};
 
 use super::open_rounds::{Unmade, made_after};
+use super::reading::{first_state, recall, restore};
 use super::state::run_chosen;
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
-
-/// Batches of rounds, or pieces of a checkpoint.
-const READ_AHEAD_ITEMS: usize = 8;
-/// In transfers and seals. Waking a thread for each small round would take longer than running it.
-const BATCH_WORK: usize = 2_000;
 
 pub(crate) struct Loaded {
     pub state: State,
@@ -30,6 +26,8 @@ pub(crate) struct Loaded {
     /// By the rounds that the settlement has left out.
     pub unmade: Unmade,
     pub troubles: Vec<Notice>,
+    /// The round of the parting state that it began with.
+    pub inherited: Option<u64>,
 }
 
 impl Loaded {
@@ -180,8 +178,18 @@ pub(crate) fn anchor(db: &Database, certified: u64) -> u64 {
 }
 
 fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
-    let (db, mut troubles) = (from.db, Vec::new());
-    let mut state = newest_checkpoint(from, through, &mut troubles);
+    let mut troubles = Vec::new();
+    let state = newest_checkpoint(from, through, &mut troubles);
+    replay_on(state, from, through, troubles)
+}
+
+pub(super) fn replay_on(
+    mut state: State,
+    from: Source,
+    through: u64,
+    mut troubles: Vec<Notice>,
+) -> io::Result<Loaded> {
+    let db = from.db;
     // A checkpoint is only ever written for a certified round.
     let base = state.header().number;
     let logged_certified = db.certified().unwrap_or(0).max(base);
@@ -236,59 +244,13 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         checkpoints: db.checkpoints(),
         unmade: Unmade::default(),
         troubles,
+        inherited: None,
     })
 }
 
 /// None if it is lost.
 fn found<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
     read.or_else(|error| if is_lost(&error) { Ok(None) } else { Err(error) })
-}
-
-/// A second thread reads while the first uses what was read. If none can start, the first does both.
-pub(super) fn read_ahead<T: Send, R>(
-    reads: impl Iterator<Item = T> + Send,
-    use_all: impl FnOnce(&mut (dyn Iterator<Item = T> + Send)) -> R,
-) -> R {
-    let reads = Mutex::new(reads);
-    let lock = || reads.lock().expect("only one thread takes it");
-    thread::scope(|scope| {
-        let (sender, items) = mpsc::sync_channel(READ_AHEAD_ITEMS);
-        let read_all = move || lock().try_for_each(|item| sender.send(item));
-        match thread::Builder::new().spawn_scoped(scope, read_all) {
-            Ok(_) => use_all(&mut items.into_iter()),
-            Err(_) => use_all(&mut std::iter::from_fn(|| lock().next())),
-        }
-    })
-}
-
-/// One thread reads the rounds, and another decodes them, while this one uses them.
-fn recall(
-    db: &Database,
-    mut numbers: Range<u64>,
-    use_all: impl FnOnce(&mut dyn Iterator<Item = io::Result<Recalled>>) -> io::Result<()>,
-) -> io::Result<()> {
-    let batches = std::iter::from_fn(|| {
-        let (mut batch, mut work) = (Vec::new(), 0);
-        while work < BATCH_WORK
-            && let Some(number) = numbers.next()
-        {
-            let missing = || io::Error::other(format!("round {number} is not in the log"));
-            let round = db.replayable(number).and_then(|round| round.ok_or_else(missing));
-            match &round {
-                Ok(it) => {
-                    work += it.inputs.parcels.len()
-                        + it.inputs.chunks().map(Chunk::count).sum::<usize>()
-                }
-                Err(_) => numbers.start = numbers.end,
-            }
-            batch.push(round);
-        }
-        (!batch.is_empty()).then_some(batch)
-    });
-    let decode = |batch: Vec<io::Result<FetchedRound>>| -> Vec<_> {
-        batch.into_iter().map(|read| read.map(|it| Recalled::new(it.header, it.inputs))).collect()
-    };
-    read_ahead(batches, |read| read_ahead(read.map(decode), |all| use_all(&mut all.flatten())))
 }
 
 fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> State {
@@ -305,16 +267,8 @@ fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> 
             troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
         }
     }
-    State::new(manifest, hash_seed)
-}
-
-fn restore(db: &Database, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {
-    // Another reader has taken it off the list, and has dealt with any damage.
-    let missing = || io::Error::from(io::ErrorKind::Interrupted);
-    let count = db.checkpoint_index(number)?.ok_or_else(missing)?.len();
-    let pieces = (0..count).map(|index| db.piece(number, index)?.ok_or_else(missing));
-    read_ahead(pieces, |pieces| State::restore(manifest, seed, pieces))
+    first_state(db, manifest, hash_seed)
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -2,7 +2,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use headwater_format::{Certificate, encoded_len};
+use headwater_format::{Certificate, Manifest, encoded_len};
 use headwater_store::{Database, FetchedRound};
 
 use super::fetch::{REPLY_BYTES, VerifiedRound, with_transfers};
@@ -13,6 +13,7 @@ pub(crate) struct Need {
     /// The certified one.
     pub checkpoint: u64,
     pub best: Option<Arc<Certificate>>,
+    pub manifest: Arc<Manifest>,
     /// The rounds up to that which the state has yet to run.
     pub ahead: Range<u64>,
 }
@@ -42,7 +43,9 @@ pub(super) fn run(db: &Database, need: Need, mut rounds: Vec<FetchedRound>) -> M
 fn salvage(db: &Database, need: &Need) -> io::Result<Vec<VerifiedRound>> {
     let cut_off = db.lacking_rounds(need.checkpoint).filter(|_| need.ahead.is_empty());
     let wanted = cut_off.map_or(need.ahead.clone(), |it| it.start..db.rounds().start);
-    need.best.iter().try_for_each(|best| db.salvage_rounds(wanted.clone(), best))?;
+    need.best
+        .iter()
+        .try_for_each(|best| db.salvage_rounds(wanted.clone(), best, &need.manifest))?;
     let (mut rounds, mut bytes) = (Vec::new(), 0);
     for number in need.ahead.clone() {
         let Some(round) = db.stand_in(number)?.filter(|_| bytes < REPLY_BYTES) else { break };

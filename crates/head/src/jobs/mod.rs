@@ -12,6 +12,8 @@ pub(crate) mod fill;
 pub(crate) mod load;
 pub(crate) mod mend;
 pub(crate) mod open_rounds;
+pub(crate) mod parting;
+mod reading;
 pub(crate) mod replay;
 pub(crate) mod state;
 pub(crate) mod upkeep;
@@ -28,15 +30,16 @@ use headwater_format::{
 };
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
-use headwater_store::{Caller, Chosen, Database, Horizon, SkippedTransfer};
+use headwater_store::{Caller, Chosen, Database, Horizon, Payable, SkippedTransfer};
 
 use self::checkpoint::Downloaded;
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
 use self::mend::{Mended, Need};
+use self::parting::Inherited;
 use self::replay::Replayed;
-use self::state::{FullRound, NextPieces, Ran, SharedState};
+use self::state::{FullRound, NextPieces, Plain, Ran, SharedState};
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
@@ -86,6 +89,8 @@ pub(crate) enum Task {
         load: u64,
         state: SharedState,
         round: FullRound,
+        /// It was queued behind another, and runs only on such a header.
+        after: Option<Plain>,
         certified: u64,
     },
     Replay {
@@ -122,6 +127,7 @@ pub(crate) enum Task {
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
         chosen: Option<Arc<Chosen>>,
+        inherited: Option<Inherited>,
     },
     EarlierPages {
         life: LifeId,
@@ -133,6 +139,8 @@ pub(crate) enum Task {
         peer: Option<usize>,
         link: LinkId,
         asked: Fetch,
+        /// Nothing of a later snapshot is given.
+        last: u64,
         unwritten: Unwritten,
     },
     ServeReceipt {
@@ -166,7 +174,8 @@ pub(crate) enum Task {
         pieces: Vec<Vec<u8>>,
     },
     Upkeep {
-        on_ledger: u64,
+        on_ledger: Payable,
+        saved: u64,
     },
     Mend {
         need: Need,
@@ -191,7 +200,7 @@ pub(crate) enum Finished {
     Freed,
     Executed {
         load: u64,
-        ran: Box<Ran>,
+        ran: Option<Box<Ran>>,
     },
     Replayed {
         load: u64,
@@ -321,8 +330,11 @@ impl Job {
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
             Task::CheckVotes(claims) => Finished::Votes(invalid_claims(&claims)),
             Task::Free(_checked) => Finished::Freed,
-            Task::Execute { load, state, round, certified } => {
-                Finished::Executed { load, ran: Box::new(round.run(&mut state.write(), certified)) }
+            Task::Execute { load, state, round, after, certified } => {
+                let mut state = state.write();
+                let fits = after.is_none_or(|it| it.is_true_of(state.header()));
+                let ran = fits.then(|| Box::new(round.run(&mut state, certified)));
+                Finished::Executed { load, ran }
             }
             Task::Replay { load, state, rounds } => {
                 Finished::Replayed { load, replayed: replay::run(&state, rounds) }
@@ -359,13 +371,16 @@ impl Job {
                 saved,
                 settled,
                 chosen,
+                inherited,
             } => {
                 db.read_again();
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed };
                 let loaded = match settled {
                     Some(last) => load::load_final(from, through, last, checkpoint),
-                    None => load::load(from, through, checkpoint)
+                    None => inherited
+                        .and_then(|it| it.load(from, through, checkpoint))
+                        .map_or_else(|| load::load(from, through, checkpoint), Ok)
                         .and_then(|it| it.keeping_saved(db, checkpoint, saved.min(through))),
                 };
                 let loaded = loaded.and_then(|it| it.with_open_rounds(from, settled));
@@ -387,9 +402,12 @@ impl Job {
                 db.take_receipt(&manifest, &receipt);
                 Finished::ReceiptTaken
             }
-            Task::Serve { peer, link, asked, unwritten } => {
-                Finished::Served { peer, link, asked, found: fetch::find(db, unwritten, asked) }
-            }
+            Task::Serve { peer, link, asked, last, unwritten } => Finished::Served {
+                peer,
+                link,
+                asked,
+                found: fetch::find(db, unwritten, asked, last),
+            },
             Task::VerifyRounds { manifest, rounds, onward } => {
                 Finished::VerifiedRounds(fetch::verify(&manifest, rounds, onward.as_ref()))
             }
@@ -409,7 +427,9 @@ impl Job {
                 Finished::SkippedFiled(db.file_skipped(&transfers).map(|()| (link, file)))
             }
             Task::Mend { need, rounds } => Finished::Mended(mend::run(db, need, rounds)),
-            Task::Upkeep { on_ledger } => Finished::Upkeep(upkeep::run(db, on_ledger)),
+            Task::Upkeep { on_ledger, saved } => {
+                Finished::Upkeep(upkeep::run(db, on_ledger, saved))
+            }
         };
         Done(finished, self.1)
     }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use headwater_format::Certificate;
-use headwater_state::{Checked, recall_checks};
+use headwater_state::{Checked, map_in_order, recall_checks};
 use headwater_step::{Executed, HEAVY_ROUND_TRANSFERS};
 
-use super::load::read_ahead;
 use super::state::{SharedState, View};
 use crate::message::FetchedRound;
 
@@ -32,15 +31,14 @@ pub(super) fn run(state: &SharedState, rounds: Vec<FetchedRound>) -> Replayed {
     let count = rounds.len();
     let transfers = rounds.iter().flat_map(|round| round.inputs.transfers()).count();
     let is_long = count > 1 && transfers > HEAVY_ROUND_TRANSFERS;
-    let decoded = rounds.into_iter().map(|round| (recall_checks(&round.inputs), round));
+    let decode = |round: FetchedRound| (recall_checks(&round.inputs), round);
     let run = |(checked, round): (Vec<_>, FetchedRound)| {
         let certificate = round.certificate.clone();
         run_one(state, round, &checked).map(|(executed, view)| (executed, view, certificate))
     };
     // A follower that has fallen behind decodes on a second thread.
-    let rounds: Vec<_> = match is_long {
-        false => decoded.map_while(run).collect(),
-        true => read_ahead(decoded, |decoded| decoded.map_while(run).collect()),
-    };
+    let rounds: Vec<_> = map_in_order(is_long.into(), rounds.into_iter(), decode, |decoded| {
+        decoded.map_while(run).collect()
+    });
     Replayed { has_diverged: rounds.len() < count, rounds }
 }

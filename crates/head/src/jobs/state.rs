@@ -10,15 +10,16 @@ use std::sync::Arc;
 use headwater_api::LaneRoom;
 use headwater_api::MAX_SUB_ENTRIES;
 use headwater_format::{
-    Account, CheckpointRef, Chunk, HeadEvent, Header, Parcel, Round, lane_order,
+    Account, Address, Asset, CheckpointRef, Chunk, HeadEvent, Header, Parcel, Round, lane_order,
 };
+use headwater_mutants::mutant;
 use headwater_state::{Checked, Image, Room, State, check_transfers};
 use headwater_step::{CheckedChunk, Executed};
 use headwater_store::{Chosen, Database, Party};
 use parking_lot::RwLock;
 
 use super::checkpoint::Pieces;
-use crate::request::{ReadValue, Request};
+use crate::request::{ReadValue, Request, SubLists};
 
 const MAX_PAGE_ITEMS: usize = 1_000;
 /// About the depth of the records' tree.
@@ -67,6 +68,33 @@ pub(crate) struct FullRound {
     pub checked: Vec<Arc<CheckedChunk>>,
     /// It keeps this header's version and height, as an earlier release has run it so.
     pub pattern: Option<Box<Header>>,
+}
+
+/// All that the next round depends on, of a header that neither ends nor changes the head.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Plain {
+    pub number: u64,
+    pub ledger_height: u64,
+    edition: u32,
+}
+
+impl Plain {
+    pub fn of(header: &Header) -> Option<Self> {
+        let (&Header { number, ledger_height, last, .. }, edition) = (header, header.edition());
+        (!last && header.changing().is_none()).then_some(Self { number, ledger_height, edition })
+    }
+
+    /// With the next number.
+    pub fn next(self, ledger_height: u64) -> Self {
+        Self { number: self.number + 1, ledger_height, ..self }
+    }
+
+    pub(super) fn is_true_of(self, header: &Header) -> bool {
+        match mutant("queue-behind-any-header") {
+            true => header.number == self.number,
+            false => Self::of(header) == Some(self),
+        }
+    }
 }
 
 pub(crate) struct Ran {
@@ -150,12 +178,23 @@ pub(crate) fn read_cost(request: &Request) -> usize {
         Request::Holders { ref entries } | Request::NamedOffers { ref entries, .. } => {
             entries.len().max(1)
         }
-        Request::SubEntries { ref subs, .. } => 1 + subs.len() * MAX_SUB_ENTRIES / 4,
+        Request::SubEntries { ref subs, .. } | Request::SavedSubEntries { ref subs, .. } => {
+            1 + subs.len() * MAX_SUB_ENTRIES / 4
+        }
         Request::Records { ref addresses } => addresses.len().max(1),
         Request::Account { .. } => PROOF_COST,
         Request::Page { .. } | Request::PageAt(_) => headwater_format::limits::PAGE_OWNERS,
         _ => 0,
     }
+}
+
+fn sub_lists(state: &State, account: Address, asset: Asset, subs: &[u32]) -> SubLists {
+    let list = |sub: &u32| {
+        let (entries, next) =
+            state.entries(&account.sub_account(*sub), asset, None, MAX_SUB_ENTRIES);
+        next.is_none().then_some(entries)
+    };
+    subs.iter().map(list).collect()
 }
 
 pub(super) fn read(state: &State, request: &Request) -> ReadValue {
@@ -186,12 +225,14 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
             ReadValue::Entries { entries, next }
         }
         Request::SubEntries { account, asset, ref subs } => {
-            let list = |sub: &u32| {
-                let (entries, next) =
-                    state.entries(&account.sub_account(*sub), asset, None, MAX_SUB_ENTRIES);
-                next.is_none().then_some(entries)
-            };
-            ReadValue::SubEntries(subs.iter().map(list).collect())
+            ReadValue::SubEntries(sub_lists(state, account, asset, subs))
+        }
+        Request::SavedSubEntries { account, asset, ref subs } => {
+            let lists = sub_lists(state, account, asset, subs);
+            let listed = subs.iter().zip(&lists).filter(|it| it.1.is_some());
+            let newest = listed.map(|it| state.newest_entry(&account.sub_account(*it.0), asset));
+            let (newest, last) = (newest.max().unwrap_or(0), state.last_entry());
+            ReadValue::NumberedSubEntries { lists, newest, last }
         }
         Request::Offers { address, after, limit, sub_accounts } => {
             let (offers, next) = state.offers(&address, sub_accounts, after, page_size(limit));

@@ -15,6 +15,8 @@ pub(crate) enum Asker {
     Clients(Vec<Ticket>),
     /// Transfers of the log, by their numbers there.
     Logged(Vec<u64>),
+    /// Clients' transfers that go on waiting for a round, unless they are saved.
+    Screened(Vec<Ticket>),
 }
 
 /// A submitted transfer whose answer depends on history, as another copy may have been saved.
@@ -29,6 +31,8 @@ pub(crate) struct Question {
     skipped: Option<Invalid>,
     /// No round will run it for this member, and the state has one of its inputs unspent.
     is_unapplied: bool,
+    /// It lacks an input that was paid out, unless history has a transfer that spent that.
+    is_paid_out: bool,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
     /// An earlier release logged it then, and refused it if a later round skipped it.
@@ -50,6 +54,10 @@ impl Question {
 
     pub fn watched(bytes: &[u8], is_unapplied: bool) -> Self {
         Self { is_unapplied, ..Self::ran(bytes, None) }
+    }
+
+    pub fn paid_out(bytes: &[u8]) -> Self {
+        Self { is_paid_out: true, ..Self::ran(bytes, Some(Invalid::InputMissing)) }
     }
 
     pub fn owed_if(self, is_owed: bool) -> Self {
@@ -82,6 +90,9 @@ impl Question {
         match (verdict.unwrap_or(Answer::Refused(Refusal::NotHereYet)), self.refusal) {
             (verdict, _) if verdict.is_unsure() && self.is_left_out => {
                 Answer::Rejected(Rejection::Settled)
+            }
+            (Answer::Refused(Refusal::Invalid(Invalid::InputMissing)), _) if self.is_paid_out => {
+                Answer::Rejected(Rejection::OwnerLeft)
             }
             (verdict, Some(refusal)) if !verdict.is_final() && !at.settled => {
                 Answer::Refused(refusal)

@@ -52,6 +52,7 @@ impl Keeper {
             lacks_witness: voter.and_then(|it| it.term.as_ref()).is_some_and(|it| !it.has_witness),
             proposes_end: self.proposes_end,
             amending: &self.amending,
+            staying: &self.staying,
         }
     }
 
@@ -63,7 +64,8 @@ impl Keeper {
         let may_run = self.executor.is_idle() && (voter.is_some() || last.is_some());
         let end = best.as_ref().filter(|_| may_run).map_or(0, |best| best.number() + 1);
         let (checkpoint, ahead) = (self.certified_checkpoint(), self.executor.executed() + 1..end);
-        self.mending.advance(Need { checkpoint, best, ahead }, &mut self.out);
+        let manifest = self.identity.known.get();
+        self.mending.advance(Need { checkpoint, best, manifest, ahead }, &mut self.out);
         let (Some(mut target), lacking) = (self.target(), self.rounds_to_mend()) else { return };
         let mut certified = self.votes.certificates().certified();
         if let Some(lacking) = &lacking {
@@ -73,7 +75,7 @@ impl Keeper {
             (certified, target.number) = (lacking.start - 1, lacking.end - 1);
         }
         let paths = self.paths().filter(|_| last.is_some() || lacking.is_some());
-        let leavers = &self.leavers_to_ask().unwrap_or_default();
+        let leavers = &self.stayers_to_ask().or_else(|| self.leavers_to_ask()).unwrap_or_default();
         let Self { identity, catch_up, executor, out, .. } = self;
         let candidates = match voter {
             Some(_) => {
@@ -91,10 +93,11 @@ impl Keeper {
         let has_ended = has_ended && !mutant("await-absent-history");
         self.serving.relaying.advance(&self.mates, has_ended, &mut self.out);
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
-            let paths = self.paths();
+            let (paths, leavers) =
+                (self.paths(), &voter.and(self.stayers_to_ask()).unwrap_or_default());
             let Self { identity, links, mates, out, .. } = self;
             let candidates =
-                Candidates { identity, links: voter.and(Some(links)), paths, mates, leavers: &[] };
+                Candidates { identity, links: voter.and(Some(links)), paths, mates, leavers };
             self.filling.advance(has_ended, candidates, out);
         }
     }
@@ -129,25 +132,31 @@ impl Keeper {
         let is_over_limit = self.upkeep.is_log_over_limit();
         self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
         if self.executor.is_loaded() {
-            self.upkeep.run_if_wanted(self.oldest_payable(), turns, &mut self.out);
+            let saved = self.votes.holds().saved().max(self.votes.holds().logged_as_saved());
+            let payable = self.oldest_payable();
+            self.upkeep.run_if_wanted(payable, saved, turns, &mut self.out);
         }
     }
 
-    /// Old history waits for a header that the ledger lacks.
-    pub fn wants_sync(&self) -> bool {
-        let head = self.ledger.view().and_then(|view| view.head.as_ref());
-        head.is_some_and(|head| self.upkeep.header_to_sync > Some(head.certificate.number()))
+    /// The least header that old history waits for, if this member has one and the ledger has not.
+    pub fn header_to_sync(&self) -> Option<u64> {
+        let (wanted, best) = (self.upkeep.checkpoint_to_sync?, self.votes.certificates().best()?);
+        let on_ledger = &self.ledger.view()?.head.as_ref()?.certificate.header;
+        let is_due =
+            on_ledger.checkpoint.number < wanted && wanted <= best.header.checkpoint.number;
+        is_due.then_some(on_ledger.number + 1)
     }
 
     pub fn guard(&mut self) {
-        let certificates = self.votes.certificates();
+        let (certificates, would_publish) = (self.votes.certificates(), self.header_to_sync());
         let head = self.ledger.view().and_then(|view| view.head.as_ref());
         self.executor.with_pages(head.map(|head| &head.certificate.header), |page| {
             let knows = Knowledge {
                 best: certificates.best().map(Arc::as_ref),
                 own: certificates.own(self.life.is_closing()).map(Arc::as_ref),
+                verified: &[],
                 publish: self.votes.least_to_publish(),
-                would_publish: self.upkeep.header_to_sync,
+                would_publish,
                 first: certificates.first(),
                 approved: certificates.approved(),
                 closing: false,

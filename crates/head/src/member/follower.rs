@@ -75,7 +75,7 @@ impl Follower {
         let has_ended = keeper.votes.certificates().best().is_some_and(|best| best.header.last)
             && !mutant("leave-the-end-to-the-leader");
         // Its limit on history's age may be its own.
-        let is_needed = keeper.life.is_closing() || has_ended || keeper.wants_sync();
+        let is_needed = keeper.life.is_closing() || has_ended || keeper.header_to_sync().is_some();
         // A group that has left may have no leader, and still has lists of withdrawals to pay.
         let is_needed = is_needed || keeper.life.has_left();
         if is_needed && !mutant("only-the-leader-guards") {
@@ -263,6 +263,7 @@ impl Keeper {
         self.closers = Closers::of(facts);
         self.word = OwnWord::of(facts);
         self.retirements.copy(facts);
+        self.staying.copy(facts);
         self.amending.copy(facts);
         self.executor.learn_manifest();
         self.countdown.copy(facts, &self.ledger, self.out.now_us());

@@ -16,7 +16,7 @@ use super::voter::{Term, Voter};
 use super::{Member, Role};
 use crate::config::{Config, LinkId, Now};
 use crate::incarnation::Incarnation;
-use crate::intake::IntakeStage;
+use crate::intake::{IntakeStage, Mail};
 use crate::ledger::Tip;
 use crate::links::Links;
 use crate::message::Message;
@@ -66,6 +66,8 @@ pub enum GroupNews {
     MateHasTurn(bool),
     /// What a mate sees that gets through to the ledger but cannot lead. It would send the close.
     MatesTip(Option<Tip>),
+    /// The nodes that release 0.9.0 has started, as far as this one knows. Tell it ahead of an order.
+    PredateStays(Vec<String>),
 }
 
 /// How a member stands, as far as its group cares.
@@ -113,6 +115,8 @@ pub struct Outlook<'a> {
     /// Until the present stall has lasted as long as the manifest allows.
     pub stall_blocks_left: Option<u64>,
     pub close_hold: Option<CloseHold>,
+    /// Release 0.9.0 has started this node.
+    pub predates_stays: bool,
 }
 
 impl Member {
@@ -157,6 +161,7 @@ impl Member {
         let keeper = &mut self.keeper;
         keeper.proposes_end = facts.ending;
         keeper.amending.read(facts);
+        keeper.intake.post(Mail::PaidOut(keeper.staying.paid_out().clone()));
         keeper.on_fresh_view(true);
         keeper.votes.on_leading(facts);
         keeper.reads.trust_group();
@@ -235,6 +240,7 @@ impl Member {
             }
             (GroupNews::MateCloses(why), _) => keeper.close(why),
             (GroupNews::MatesTip(tip), _) => keeper.ledger.mates_tip = tip,
+            (GroupNews::PredateStays(nodes), _) => keeper.staying.old_installs.nodes = nodes,
             (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),
             (GroupNews::HasWitness(has_witness), Role::Voter(voter)) => {
                 voter.term.iter_mut().for_each(|term| term.has_witness = has_witness);
@@ -316,6 +322,7 @@ impl Member {
             turns: self.keeper.countdown.turns(),
             stall_blocks_left: self.keeper.countdown.blocks_left(ledger, out.now_us()),
             close_hold: self.report().close_hold(),
+            predates_stays: self.keeper.staying.old_installs.is_here,
         }
     }
 

@@ -121,7 +121,7 @@ impl Keeper {
             proposes_end: summary.ending,
             ordered_at: Default::default(),
             amending: Amending::new(identity.known.clone(), funds, keys, &summary),
-            staying: Staying::new(identity.head, &summary),
+            staying: Staying::new(identity.head, &summary, now.mono_us),
             edition: 0,
             unchecked_kit: None,
             chores_due_us: 0,
@@ -129,6 +129,7 @@ impl Keeper {
             identity,
         };
         keeper.out.rules.on_role(summary.closing);
+        keeper.out.exposure.is_left_out = summary.is_left_out;
         summary.chosen.take().into_iter().for_each(|it| keeper.out.rules.on_found_chosen(it));
         if let Some(last) = summary.settled.clone().filter(|_| keeper.life.is_closing()) {
             keeper.ledger.on_settled(last, now.mono_us);
@@ -145,8 +146,8 @@ impl Keeper {
         if summary.is_damaged {
             keeper.votes.on_data_lost(&mut keeper.out);
         }
-        if let paid_out @ [_, ..] = keeper.staying.paid_out() {
-            keeper.intake.post(Mail::PaidOut(paid_out.to_vec()));
+        if keeper.staying.began().is_some() {
+            keeper.intake.post(Mail::PaidOut(keeper.staying.paid_out().clone()));
         }
         keeper.follow_ledger();
         keeper
@@ -192,7 +193,11 @@ impl Keeper {
         // In a close, this member's own state matters more than helping a peer.
         let best = self.votes.certificates().best().filter(|_| !self.life.is_closing());
         let named = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
-        named.max(self.catch_up.groups_checkpoint())
+        // A new disk may have begun from a checkpoint that only an undone certificate names.
+        let life =
+            self.staying.began().filter(|_| !mutant("go-back-to-the-ended-lifes-checkpoint"));
+        let ended = life.map_or(0, |it| it.follows());
+        named.max(ended).max(self.catch_up.groups_checkpoint())
     }
 
     /// The rounds to fetch for the disk. New rounds come first, and so does a checkpoint of its own,
@@ -228,8 +233,9 @@ impl Keeper {
 
     pub fn follow_ledger(&mut self) {
         self.drop_taken_events();
-        self.out
-            .push(Effect::Follow(self.ledger.query(self.staying.life(), self.duties.fuel_key())));
+        self.out.push(Effect::Follow(
+            self.ledger.query(self.staying.life_to_guard(), self.duties.fuel_key()),
+        ));
     }
 
     pub fn has_heard_everyone(&self) -> bool {
@@ -280,9 +286,9 @@ impl Keeper {
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
         let gives_up = gives_up && !mutant("await-the-final-snapshot");
         let saved_us = self.votes.holds().saved_us();
-        let Evidence { horizon, final_height, is_state_current, .. } = evidence;
+        let Evidence { horizon, final_height, is_state_current, is_loading, .. } = evidence;
         let state = evidence.state.map(|_| is_state_current);
-        let progress = Progress { horizon, saved_us, final_height, state, gives_up };
+        let progress = Progress { horizon, saved_us, final_height, state, is_loading, gives_up };
         let (uncertified, is_running) = (self.votes.signing().rounds(), self.executor.is_running());
         self.intake.run(progress, evidence, uncertified, is_running, lanes, out);
     }

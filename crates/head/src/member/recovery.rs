@@ -95,6 +95,7 @@ impl Member {
         }
         let keeper = &mut self.keeper;
         loaded.troubles.into_iter().for_each(|trouble| keeper.out.notify(trouble));
+        loaded.inherited.inspect(|&round| keeper.out.notify(Notice::Inherited { round }));
         let number = loaded.state.header().number;
         if keeper.ledger.final_certificate().is_some_and(|it| it.header == *loaded.state.header()) {
             keeper.life.on_rounds_found();

@@ -6,16 +6,16 @@
 use std::sync::Arc;
 
 use headwater_format::{HeadEvent, Header, next_ledger_height};
+use headwater_mutants::mutant;
 use headwater_step::{HEAVY_ROUND_TRANSFERS, WholeRound};
 use headwater_store::Chosen;
 
 use super::keeper::Keeper;
 use super::voter::{NextRound, Voter};
-use crate::config::Now;
 use crate::intake::Mail;
 use crate::jobs::Task;
-use crate::jobs::state::{FullRound, Ran};
-use crate::ledger::{LedgerClock, LedgerView};
+use crate::jobs::state::{FullRound, Plain, Ran};
+use crate::ledger::LedgerClock;
 
 /// A round waits this long at most for the check of the votes that are to share its sync.
 const VOTES_WAIT_US: u64 = 1_000;
@@ -44,7 +44,8 @@ impl Voter {
         let Some(parcels) = parcels.filter(is_plain) else {
             return self.execute(keeper);
         };
-        let chosen = Arc::new(Chosen { previous: previous.hash(), parcels, events });
+        let hash = keeper.votes.tally.hash_of(previous);
+        let chosen = Arc::new(Chosen { previous: hash, parcels, events });
         keeper.votes.on_chosen(&previous.clone(), &chosen);
         keeper.executor.log_chosen(chosen, &mut keeper.out);
         // The write must be on its way before the round runs.
@@ -58,20 +59,55 @@ impl Voter {
             && keeper.executor.is_idle()
             && keeper.is_seated_for(keeper.executor.executed() + 1);
         let previous = keeper.executor.header().filter(|_| may_run)?;
-        Some((previous, self.events_after(previous, &keeper.ledger, keeper.out.now())?))
+        let events = self.events_after(previous.number, previous.ledger_height, keeper);
+        Some((previous, events.filter(|_| !previous.last)?))
     }
 
-    fn events_after(
-        &self,
-        previous: &Header,
-        ledger: &LedgerView,
-        now: Now,
-    ) -> Option<Vec<HeadEvent>> {
-        let mut seals =
-            self.lanes.parcels().seals(previous.number + 1).filter(|_| !previous.last)?;
-        let height = next_ledger_height(previous.ledger_height, seals.clone());
+    fn events_after(&self, number: u64, height: u64, keeper: &Keeper) -> Option<Vec<HeadEvent>> {
+        let (ledger, now) = (&keeper.ledger, keeper.out.now());
+        let mut seals = self.lanes.parcels().seals(number + 1)?;
+        let next_height = next_ledger_height(height, seals.clone());
         let is_early = seals.any(|seal| LedgerClock::is_ahead(ledger.clock(), seal, now));
-        ledger.events_between(previous.ledger_height, height).filter(|_| !is_early)
+        ledger.events_between(height, next_height).filter(|_| !is_early)
+    }
+
+    /// The round's parcels, once all are checked.
+    fn whole_round(&mut self, number: u64, keeper: &mut Keeper) -> Option<WholeRound> {
+        let whole = self.lanes.whole_round(number);
+        let blame = |liar| self.blame(liar, "its chunks are not those that it sealed", keeper);
+        whole.map_err(blame).ok()?
+    }
+
+    /// Puts the round after the running one behind it, if that is ready too. A group's leader does
+    /// not, as it can set only one round aside if it is deposed.
+    pub fn queue(&mut self, keeper: &mut Keeper) {
+        let Some((after, events)) = self.events_to_queue(keeper) else { return };
+        let Some(WholeRound { parcels, checked }) = self.whole_round(after.number + 1, keeper)
+        else {
+            return;
+        };
+        if keeper
+            .executor
+            .header()
+            .is_some_and(|it| self.old_rounds.pattern(it, &parcels).is_none())
+        {
+            let round = FullRound { parcels, events, checked, pattern: None };
+            let certified = keeper.votes.certificates().certified();
+            keeper.executor.queue(round, after, certified, &mut keeper.out);
+        }
+    }
+
+    /// With what the running round's header must be like.
+    fn events_to_queue(&self, keeper: &Keeper) -> Option<(Plain, Vec<HeadEvent>)> {
+        let may_queue = keeper.executor.can_queue()
+            && self.term.is_none()
+            && self.may_start_rounds(keeper)
+            && !mutant("run-rounds-one-by-one");
+        let before = Plain::of(keeper.executor.header().filter(|_| may_queue)?)?;
+        let seals = self.lanes.parcels().seals(before.number + 1)?;
+        let after = before.next(next_ledger_height(before.ledger_height, seals));
+        let events = self.events_after(after.number, after.ledger_height, keeper)?;
+        keeper.is_seated_for(after.number + 1).then_some((after, events))
     }
 
     /// Runs the chosen round, once all of it is checked.
@@ -80,13 +116,11 @@ impl Voter {
         let Some((previous, events)) = self.next_events(keeper) else {
             return self.next_round = NextRound::Open;
         };
-        let WholeRound { parcels, checked } = match self.lanes.whole_round(previous.number + 1) {
-            Ok(Some(whole)) => whole,
-            Ok(None) => return,
-            Err(liar) => {
-                return self.blame(liar, "its chunks are not those that it sealed", keeper);
-            }
+        let Some(WholeRound { parcels, checked }) = self.whole_round(previous.number + 1, keeper)
+        else {
+            return;
         };
+        let previous = keeper.executor.header().expect("the round follows on from it");
         self.next_round = NextRound::Open;
         let pattern = self.old_rounds.pattern(previous, &parcels).map(Box::new);
         let round = FullRound { parcels, events, checked, pattern };

@@ -262,7 +262,8 @@ fn a_watchtower_cannot_make_a_member_seal_rounds_without_end() {
     let mut member = Member::new(config, Summary::default(), at(0));
     let (certificate, marks) = (None::<Certificate>, Vec::<(u64, Hash)>::new());
     let memory = decode(&encode(&(certificate, marks, Some((1u64, u64::MAX))))).unwrap();
-    let reply = headwater_marks::Reply { memory, obstacle: None, asked_us: None };
+    let reply =
+        headwater_marks::Reply { memory, obstacle: None, asked_us: None, predates_stays: false };
     member.handle(at(0), Event::Tower(Box::new(reply)));
     assert!(!member.keeper.votes.needs_round(1_000));
 }

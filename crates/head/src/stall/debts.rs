@@ -95,8 +95,16 @@ impl Debts<'_> {
         let debtors = self.identity.peers().filter(|&peer| self.lacks(what, peer));
         match debtors.fold(0, |all, peer| all | 1 << peer) {
             0 => 1 << self.identity.me,
-            debtors => debtors,
+            debtors => debtors | u16::from(self.is_behind()) << self.identity.me,
         }
+    }
+
+    /// A round waits behind the one that it runs. Between sites some peer's vote is always on its
+    /// way, so the oldest round alone would never show that.
+    fn is_behind(&self) -> bool {
+        self.executor.is_running()
+            && self.lanes.parcels().seals(self.executor.executed() + 2).is_some()
+            && !mutant("overlook-own-backlog")
     }
 
     fn unadmitted_since_us(&self, peer: usize) -> Option<u64> {

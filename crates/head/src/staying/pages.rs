@@ -7,6 +7,7 @@ use std::sync::Arc;
 use headwater_format::{HeadView, LifeId, Page, PagesPaid};
 use headwater_guard::Guard;
 use headwater_mutants::mutant;
+use headwater_store::Payable;
 
 use crate::config::Identity;
 use crate::jobs::Task;
@@ -37,10 +38,10 @@ fn owing(
 }
 
 impl EarlierPages {
-    /// The oldest snapshot that the store must be able to rebuild.
-    pub fn oldest_needed(view: &HeadView, own: LifeId) -> u64 {
+    /// The oldest snapshot of an earlier life that the store must be able to rebuild.
+    pub fn oldest_needed(view: &HeadView, own: LifeId) -> Option<Payable> {
         let oldest = owing(view, own).next().filter(|_| !mutant("forget-earlier-pages"));
-        oldest.map_or(view.final_number, |(it, _)| it.last.number.min(view.final_number))
+        oldest.map(|(it, _)| Payable::of(&it.last))
     }
 
     pub fn advance(

@@ -39,6 +39,14 @@ impl StayVotes {
         self.own.is_some()
     }
 
+    /// Those whose signatures it has on the header that it has signed.
+    pub fn signers(&self, me: usize) -> Vec<usize> {
+        let Some(Own { basis: (_, order), vote, .. }) = &self.own else { return Vec::new() };
+        let has_signed =
+            |it: &usize| *it == me || self.heard.get(it).is_some_and(|it| it.first == vote.first);
+        order.stayers.places().filter(has_signed).collect()
+    }
+
     pub fn withdraw(&mut self) {
         self.own = None;
     }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, CheckpointRef, Hash, encoded_len};
+use headwater_format::{Certificate, CheckpointRef, Hash, Header, encoded_len};
 use headwater_mutants::mutant;
 use headwater_step::LogPosition;
 use headwater_store::checkpoint_digest;
@@ -340,7 +340,16 @@ impl CatchUp {
             Found::RoundsBefore(rounds, onward) => (Found::Rounds(rounds), Some(onward)),
             found => (found, None),
         };
+        // A new disk learns of the later manifests from the ledger or its group, perhaps only afterwards.
+        let known = self.identity.known.get().edition();
+        let is_unknown = |it: &Header| it.edition() > known && !mutant("blame-a-later-manifest");
         match (found, &mut self.download) {
+            (Found::Rounds(rounds), None)
+                if rounds.iter().any(|it| is_unknown(&it.header))
+                    || onward.as_ref().is_some_and(|it| is_unknown(&it.certificate.header)) =>
+            {
+                self.try_next_source(out)
+            }
             (Found::Rounds(rounds), None) => {
                 let last = rounds.last().map(|round| round.header.number);
                 next = last.filter(|&last| last < target).map(|it| Fetch::Rounds { from: it + 1 });

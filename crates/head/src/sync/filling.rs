@@ -390,6 +390,11 @@ impl Filling {
                 self.note_lack(offer == Offer::Nothing);
                 self.pass_over(out);
             }
+            // The call has failed, so it is as good as away.
+            _ if matches!(asked.source, Source::Leaver(_)) && self.has_ended => {
+                self.note_lack(false);
+                self.pass_over(out);
+            }
             _ => self.pass_over(out),
         }
     }

@@ -25,6 +25,8 @@ pub fn called_on(link: LinkId) -> Option<usize> {
 struct Guest {
     link: LinkId,
     peer: usize,
+    /// The last snapshot that it may fetch.
+    last: u64,
     until_us: u64,
     has_asked: bool,
 }
@@ -34,8 +36,8 @@ struct Guest {
 pub struct Guests(Vec<Guest>);
 
 impl Guests {
-    pub fn admit(&mut self, link: LinkId, peer: usize, out: &mut Outbox) {
-        self.0.push(Guest { link, peer, until_us: out.now_us() + CALL_US, has_asked: false });
+    pub fn admit(&mut self, link: LinkId, (peer, last): (usize, u64), out: &mut Outbox) {
+        self.0.push(Guest { link, peer, last, until_us: out.now_us() + CALL_US, has_asked: false });
         if let Some(oldest) = self.0.iter().rev().filter(|it| it.peer == peer).nth(MAX_GUESTS) {
             self.send_away(oldest.link, out);
         }
@@ -43,6 +45,10 @@ impl Guests {
 
     pub fn has(&self, link: LinkId) -> bool {
         self.0.iter().any(|guest| guest.link == link)
+    }
+
+    pub fn last_for(&self, link: LinkId) -> u64 {
+        self.0.iter().find(|guest| guest.link == link).map_or(u64::MAX, |guest| guest.last)
     }
 
     /// Whose guest it is, the first time that it asks.
@@ -77,8 +83,8 @@ mod tests {
     #[test]
     fn a_peer_has_few_guests_for_a_short_time_and_each_asks_once() {
         let (mut guests, out) = (Guests::default(), &mut Outbox::new(Now::default()));
-        guests.admit(0, 2, out);
-        (1..=100).for_each(|link| guests.admit(link, 1, out));
+        guests.admit(0, (2, 0), out);
+        (1..=100).for_each(|link| guests.admit(link, (1, 0), out));
         assert_eq!((guests.0.len(), out.take_effects().len()), (1 + MAX_GUESTS, 100 - MAX_GUESTS));
         assert_eq!([0, 0, 1].map(|link| guests.on_asked(link)), [Some(2), None, None]);
         out.set_now(Now { mono_us: CALL_US, ..Now::default() });

@@ -1,5 +1,5 @@
 //! Calls to the firms that a turn has taken out. Until the new members have signed a header, those
-//! may be the only ones with the last rounds.
+//! may be the only ones with the last rounds. A firm that a stay has left out calls the stayers in the same way.
 
 use std::sync::Arc;
 

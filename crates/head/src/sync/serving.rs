@@ -38,7 +38,8 @@ impl Serving {
         asked: Fetch,
         out: &mut Outbox,
     ) -> Result<(), Offence> {
-        self.run(peer, Task::Serve { peer, link, asked, unwritten: out.stuck_rounds() }, out)
+        let (last, unwritten) = (self.guests.last_for(link), out.stuck_rounds());
+        self.run(peer, Task::Serve { peer, link, asked, last, unwritten }, out)
     }
 
     /// The task's result must go to [`Self::on_served`].

@@ -212,7 +212,11 @@ mod tests {
         let mut tower = Tower::new(true, &Summary { marks: Some(vec![1]), ..Summary::default() });
         assert!(!tower.lets_sign(1, Hash([2; 32]), &out));
         memory.mark(1, Hash([1; 32]));
-        tower.on_reply(Reply { memory, obstacle: None, asked_us: None }, None, &mut out);
+        tower.on_reply(
+            Reply { memory, obstacle: None, asked_us: None, predates_stays: false },
+            None,
+            &mut out,
+        );
         assert!(tower.wanted.has_mark(1, Hash([1; 32])));
     }
 
@@ -222,7 +226,8 @@ mod tests {
             let (mut out, mut memory) =
                 (Outbox::new(Now { mono_us: 0, wall_ms: 0 }), Memory::default());
             let (mut tower, anew) = (Tower::new(true, &Summary::default()), Hash([2; 32]));
-            let reply = |memory| Reply { memory, obstacle: None, asked_us: None };
+            let reply =
+                |memory| Reply { memory, obstacle: None, asked_us: None, predates_stays: false };
             memory.mark(1, Hash([1; 32]));
             tower.on_reply(reply(memory), None, &mut out);
             out.on_durable(1);

@@ -4,12 +4,14 @@
 //! member's head key, which only the group's nodes have. While that key is being replaced, it signs
 //! with the old and the new. The old one will do until the main ledger shows the amendment. A link
 //! lasts only while a key that proved it does.
+//!
+//! Both must be in one life of the head, as the next one uses the numbers of rounds again.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, SecretKey, Signature, hash_of};
+use headwater_format::{Claim, Domain, Hash, LifeId, PublicKey, SecretKey, Signature, hash_of};
 use headwater_ledger_net::LedgerClient;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -22,7 +24,8 @@ use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
 const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct MateIdentity {
-    head: HeadId,
+    /// It names the head too.
+    life: LifeId,
     name: String,
     keys: watch::Receiver<Vec<SecretKey>>,
     ledger: LedgerClient,
@@ -58,17 +61,18 @@ impl Shaken {
 struct Hello {
     from: String,
     to: String,
+    life: LifeId,
     signatures: Vec<Signature>,
 }
 
 impl MateIdentity {
     pub fn new(
-        head: HeadId,
+        life: LifeId,
         name: String,
         keys: watch::Receiver<Vec<SecretKey>>,
         ledger: LedgerClient,
     ) -> Result<Self> {
-        Ok(Self { head, name, keys, ledger, securer: Securer::new()? })
+        Ok(Self { life, name, keys, ledger, securer: Securer::new()? })
     }
 
     pub fn name(&self) -> &str {
@@ -118,10 +122,10 @@ impl MateIdentity {
     }
 
     fn hello(&self, to: &str, binding: &Binding) -> Hello {
-        let digest = self.digest(&self.name, to, binding);
+        let digest = digest(self.life, &self.name, to, binding);
         let signatures =
             self.keys.borrow().iter().map(|key| key.sign(Domain::Link, &digest)).collect();
-        Hello { from: self.name.clone(), to: to.to_owned(), signatures }
+        Hello { from: self.name.clone(), to: to.to_owned(), life: self.life, signatures }
     }
 
     /// This node may have been away during the turn, or have lost what it knew of it.
@@ -131,7 +135,7 @@ impl MateIdentity {
         if let Some(lacking) = newest.filter(|key| !proof.1.contains(key)) {
             let why =
                 "it lacks the next head key, so the main ledger must show that the old one lasts";
-            let asked = timeout(LEDGER_PATIENCE, self.ledger.head(self.head)).await;
+            let asked = timeout(LEDGER_PATIENCE, self.ledger.head(self.life)).await;
             // One that lacks the head may be stuck before its opening, and so shows nothing.
             let head = asked.context(why)?.context(why)?.context(why)?;
             ensure!(
@@ -142,8 +146,12 @@ impl MateIdentity {
         Ok(proof)
     }
 
-    fn check(&self, Hello { from, to, signatures }: Hello, binding: &Binding) -> Result<Proof> {
-        let (domain, hash) = (Domain::Link, self.digest(&from, &to, binding));
+    fn check(
+        &self,
+        Hello { from, to, life, signatures }: Hello,
+        binding: &Binding,
+    ) -> Result<Proof> {
+        let (domain, hash) = (Domain::Link, digest(life, &from, &to, binding));
         let is_by = |&key: &PublicKey| {
             signatures
                 .iter()
@@ -155,14 +163,18 @@ impl MateIdentity {
             !keys.is_empty(),
             "it has another head key or manifest, so it is not of this group"
         );
+        ensure!(
+            life == self.life,
+            "it has another manifest, or one of the two has yet to see a stay on the main ledger"
+        );
         let me = &self.name;
         ensure!(to == *me && from != *me, "node {me} is at this address: check [group.nodes]");
         check_node_name(&from).map(|()| (from, keys))
     }
+}
 
-    fn digest(&self, from: &str, to: &str, binding: &Binding) -> Hash {
-        hash_of("group link", &(LINK_VERSION, binding, self.head, from, to))
-    }
+fn digest(life: LifeId, from: &str, to: &str, binding: &Binding) -> Hash {
+    hash_of("group link", &(LINK_VERSION, binding, life, from, to))
 }
 
 #[cfg(test)]
@@ -171,7 +183,7 @@ impl MateIdentity {
         let unasked = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", unasked.local_addr().unwrap());
         let ledger = LedgerClient::new(url.as_str(), None).unwrap();
-        Self::new(HeadId::default(), name.into(), watch::channel(vec![key]).1, ledger).unwrap()
+        Self::new(LifeId::default(), name.into(), watch::channel(vec![key]).1, ledger).unwrap()
     }
 }
 
@@ -190,9 +202,9 @@ mod tests {
         let server = LedgerServer::bind(ServerOptions::new(folder.path())).await.unwrap();
         let ledger = LedgerClient::new(server.url().as_str(), None).unwrap();
         tokio::spawn(server.run(std::future::pending()));
-        assert!(ledger.head(HeadId::default()).await.unwrap().is_none());
+        assert!(ledger.head(LifeId::default()).await.unwrap().is_none());
         let keys = watch::channel([1, 2].map(|it| SecretKey::from_seed([it; 32])).into()).1;
-        let me = MateIdentity::new(HeadId::default(), "b".into(), keys, ledger).unwrap();
+        let me = MateIdentity::new(LifeId::default(), "b".into(), keys, ledger).unwrap();
         let admit = async |key| me.admit(node("a", key).hello("b", &[1; 32]), &[1; 32]).await;
         assert!(admit(1).await.is_err());
         assert!(admit(2).await.is_ok());
@@ -206,5 +218,7 @@ mod tests {
         assert!(b.check(a.hello("b", &[1; 32]), &[2; 32]).is_err());
         assert!(b.check(a.hello("c", &[1; 32]), &[1; 32]).is_err());
         assert!(a.check(a.hello("b", &[1; 32]), &[1; 32]).is_err());
+        let later = MateIdentity { life: headwater_format::HeadId([1; 32]), ..a };
+        assert!(b.check(later.hello("b", &[1; 32]), &[1; 32]).is_err());
     }
 }

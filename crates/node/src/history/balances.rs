@@ -7,8 +7,8 @@ use headwater_store::{Backlog, Database};
 
 /// Of the log, for each piece of a checkpoint that is read: about twelve times a full one.
 const LOGGED_BYTES_PER_PIECE: u64 = 1 << 20;
-/// Leaves the disk and the core to the head.
-const PIECE_PAUSE: Duration = Duration::from_millis(3);
+/// Leaves the disk and the core to the head, and still ends before the next checkpoint replaces this one.
+const PIECE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Gives the step to repeat.
 pub fn keep_some() -> impl FnMut(&Database) -> io::Result<Backlog> {

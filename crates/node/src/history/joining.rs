@@ -16,7 +16,7 @@ pub async fn allow_new_store(db: Database, ledger: LedgerClient, seat: Manifest,
     let has_firm = |it: &Manifest| it.editions().any(|it| it.member_funded_by(&funds).is_some());
     let mut backoff = Backoff::new(LONGEST_PAUSE);
     while db.may_replace_a_disk() && !has_firm(seat.first()) {
-        match ledger.head(seat.head_id()).await {
+        match ledger.head(seat.life()).await {
             Ok(Some(head)) if has_firm(&head.newest_manifest()) => return,
             Ok(Some(_)) => {
                 let db = db.clone();

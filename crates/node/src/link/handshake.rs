@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::BoxFuture;
 use headwater_format::{Claim, Domain, Hash, Manifest, SecretKey, Signature, hash_of};
-use headwater_head::{FIRST_JOINER, Incarnation};
+use headwater_head::{FIRST_JOINER, Incarnation, left_out_caller};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
@@ -109,6 +109,14 @@ impl Identity {
         Some(self.under(next, self.key.clone()))
     }
 
+    /// Who this process was before a stay, if that has paid out the caller, and what to add to its place.
+    fn for_left_out(&self, hello: &Introduction) -> Option<(Self, usize)> {
+        let Introduction { manifest, from, incarnation, .. } = hello;
+        let (old, first) = left_out_caller(&self.manifest, *manifest, (*from).into())?;
+        old.member_of(&self.key.public()).filter(|_| incarnation.term == Some(0))?;
+        Some((self.under(old.into(), self.key.clone()), first))
+    }
+
     pub fn as_incarnation(&self, incarnation: Incarnation) -> Self {
         Self { incarnation, ..self.clone() }
     }
@@ -153,8 +161,9 @@ impl Identity {
         in_time(async {
             let mut secured = self.securer.accept(socket).await?;
             let hello: Hello = secured.receive().await?;
-            let coming = self.for_joiner(&hello.introduction);
-            let (own, first) = coming.as_ref().map_or((self, 0), |coming| (coming, FIRST_JOINER));
+            let coming = self.for_joiner(&hello.introduction).map(|it| (it, FIRST_JOINER));
+            let other = coming.or_else(|| self.for_left_out(&hello.introduction));
+            let (own, first) = other.as_ref().map_or((self, 0), |(it, first)| (it, *first));
             let mut checked = own.check(hello, &secured.binding);
             let is_guest = checked.as_ref().is_ok_and(|it| it.1.incarnation.term == Some(0));
             if let Some(condition) = self.guest_condition.as_ref().filter(|_| is_guest) {

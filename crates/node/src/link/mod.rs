@@ -31,4 +31,5 @@ pub use release_call::ReleaseCall;
 pub use secure::{
     Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time, spoken_version,
 };
+pub use tls::seed_randomness;
 pub use wire::{SENT_BYTES, describe};

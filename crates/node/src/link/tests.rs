@@ -51,6 +51,22 @@ fn complaint(result: Result<Session>) -> String {
 }
 
 #[tokio::test]
+async fn a_node_that_hangs_up_on_each_call_gives_no_new_reason_to_log() {
+    let mut reasons = Vec::new();
+    // What it leaves unread makes its hang-up a reset.
+    for reads_all in [false, true] {
+        let ((near, mut far), dialler) = (sockets().await, identity(0, 0, 0));
+        let hang_up = async move {
+            let mut opening = vec![0; if reads_all { MAGIC.len() + 2 } else { 1 }];
+            far.read_exact(&mut opening).await.unwrap();
+        };
+        let (dialled, ()) = tokio::join!(dialler.dial(near, 1), hang_up);
+        reasons.push(super::wire::describe(&dialled.err().unwrap()));
+    }
+    assert_eq!(reasons[0], reasons[1]);
+}
+
+#[tokio::test]
 async fn members_learn_who_the_other_is() {
     let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
     let (near, far) = (near.unwrap(), far.unwrap());

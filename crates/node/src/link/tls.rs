@@ -18,6 +18,11 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// The library's first random bytes take it about 30 ms, which a start can spend beside its reads.
+pub fn seed_randomness() {
+    let _ = aws_lc_rs::rand::fill(&mut [0]);
+}
+
 pub fn endpoints() -> Result<(TlsConnector, TlsAcceptor)> {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
     let provider = Arc::new(CryptoProvider { cipher_suites, ..default_provider() });

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 use super::frame::{LENGTH_BYTES, checked_length};
 use super::packing::{PACKED, unpack};
-use super::secure::Stream;
+use super::secure::{Mute, Stream};
 
 /// How much is encrypted ahead of the socket, and how much of a long frame is read in one step.
 pub const STEP_BYTES: usize = 256 * 1024;
@@ -145,7 +145,11 @@ fn closed() -> Error {
     io::Error::from(ErrorKind::UnexpectedEof).into()
 }
 
+/// A hang-up ends in a reset or not by chance. It has one wording, as each new one is logged.
 pub fn describe(error: &Error) -> String {
+    if error.is::<Mute>() {
+        return Mute.to_string();
+    }
     match error.downcast_ref::<io::Error>().map(io::Error::kind) {
         Some(ErrorKind::UnexpectedEof) => "it closed the connection".into(),
         _ => format!("{error:#}"),

@@ -1,7 +1,7 @@
 //! Writes the log for the thread that votes, which must never wait for a disk.
 //!
 //! A light append is one write, which that thread hands to the kernel itself. For all else it lends
-//! the log to a thread that may block: a heavy append, a new segment, a try after an error.
+//! the log to a thread that may block: a heavy append, a segment that is not ready, a try after an error.
 
 mod ring;
 #[cfg(test)]
@@ -103,6 +103,7 @@ impl LogWriter {
         self.next = None;
         let (mut log, mut records) = (self.take_log(chore), self.next_group());
         self.records += records.len() as u64;
+        log.make_room(&records);
         if chore == Chore::Append
             && let Some(tray) = &self.tray
             && log.is_one_write(&records)
@@ -139,7 +140,10 @@ impl LogWriter {
         while (bytes < GROUP_BYTES || self.has_failed)
             && let Some(more) = self.waiting.pop_front()
         {
-            bytes += more.iter().map(encoded_len).sum::<usize>();
+            // Measuring a round costs almost as much as writing it.
+            if !self.waiting.is_empty() {
+                bytes += more.iter().map(encoded_len).sum::<usize>();
+            }
             group.extend(more);
         }
         group

@@ -49,6 +49,29 @@ fn light_appends_reach_the_disk_across_segments() {
 }
 
 #[tokio::test]
+async fn the_ring_opens_a_segment_that_upkeep_has_ready() {
+    let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    let (mut log, db, _) =
+        headwater_store::open(disk, Default::default(), Default::default()).unwrap();
+    log.append(&[Record::Word(1)]).unwrap();
+    let mut writer = LogWriter::new(log, false, tray.clone(), Arc::default()).unwrap();
+    let mut openings = 0;
+    for word in 2..50 {
+        db.upkeep(0).unwrap();
+        writer.append(vec![Record::Marks(vec![7; 20_000])]);
+        begin(&mut writer, word);
+        let DurableWrite { file, offset, blocks } = tray.open().write.take().unwrap();
+        file.write_all_at(blocks.as_ref(), offset).unwrap();
+        tray.open().result = Some(Ended::Written(Ok(())));
+        end(&mut writer).await;
+        openings += usize::from(word > 2 && offset == 0);
+        assert_eq!(word_on_disk(&folder), word);
+    }
+    assert!(openings >= 2);
+}
+
+#[tokio::test]
 async fn a_failed_write_is_made_again_in_a_fresh_segment_with_all_that_came_since() {
     let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
     let mut writer = writer(&folder, &tray).await;

@@ -130,15 +130,23 @@ async fn entries(
 async fn sub_entries(
     State(app): Shared,
     PathAddress(account): PathAddress,
-    InAsset(unit, SubEntriesQuery { subs }): InAsset<SubEntriesQuery>,
+    InAsset(unit, SubEntriesQuery { subs, last_saved }): InAsset<SubEntriesQuery>,
 ) -> Result<Json<SubEntries>> {
     // A token that is limited to one sub-account must not reach the others.
     if account.is_sub_account() || subs.len() > MAX_NAMED_SUBS {
         let message = format!("name an account, and at most {MAX_NAMED_SUBS} `subs`");
         return Err(Problem::bad_request(message));
     }
-    app.read(Request::SubEntries { account, asset: unit.asset, subs }, |snapshot, value| {
-        let ReadValue::SubEntries(lists) = value else { return None };
+    let request = match last_saved {
+        true => Request::SavedSubEntries { account, asset: unit.asset, subs },
+        false => Request::SubEntries { account, asset: unit.asset, subs },
+    };
+    app.ask(request, |reply| {
+        let (Reply::Read { snapshot, value: ReadValue::SubEntries(lists) }
+        | Reply::SavedSubEntries { snapshot, lists }) = reply
+        else {
+            return None;
+        };
         let shown =
             |list: Vec<_>| list.into_iter().map(|(id, amount)| Unspent { id, amount }).collect();
         Some(Json(SubEntries {

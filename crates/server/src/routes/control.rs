@@ -8,10 +8,10 @@ use axum::http::{StatusCode, request::Parts};
 use axum::routing::{get, post};
 use headwater_api::{
     Accepted, Approval, CLOCK_HEADER, Clock, CloseOrder, Confirmation, ErrorCode, GIVEN_HEADER,
-    Postponement, Retirement,
+    Postponement, Retirement, StayRequest,
 };
 use headwater_format::HeadId;
-use headwater_head::{ORDER_LIFE_US, Order, Reply, Request};
+use headwater_head::{Failure, ORDER_LIFE_US, Order, Reply, Request};
 use headwater_ledger_net::now;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -25,6 +25,8 @@ const MAX_POSTPONE_BLOCKS: u64 = 1_000_000;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const NOT_DURABLE: &str =
     "But the order could not be made durable: a restart, or one lost disk, may undo it";
+const MATES_MAY_STAY: &str = ". If this member is a group and has ordered a stay, its other nodes \
+                              may still go on with that: give this order again at one of them";
 const NO_REPLY: &str = "the member has not answered in time, so the order may or may not hold: see \
                         `headwater status`, or give it again";
 
@@ -38,6 +40,7 @@ pub fn routes_without_data() -> Routes {
 
 pub fn routes() -> Routes {
     routes_without_data()
+        .route("/v1/head/stay", post(stay))
         .route("/v1/head/end", post(end))
         .route("/v1/head/postpone", post(postpone))
         .route("/v1/head/approve", post(approve))
@@ -54,12 +57,26 @@ async fn close(State(app): Shared, given: Given, body: Body) -> Result<Taken> {
     let window = app.backend.manifest().terms.window_blocks;
     let message = format!("the head is closing; all are paid after the window of {window} blocks");
     let (code, mut accepted) = order(&app, given, request, message).await?;
+    if code == StatusCode::ACCEPTED {
+        accepted.message += MATES_MAY_STAY;
+    }
     // The order is taken, so its answer must come even if the status does not.
     let status = timeout(STATUS_PATIENCE, app.status()).await;
     if let Some(advice) = status.ok().and_then(|it| it.ok()?.exit_fuel_advice()) {
         accepted.message += &format!(". But {advice}");
     }
     Ok((code, accepted))
+}
+
+/// The funds key's consent confirms it.
+async fn stay(State(app): Shared, given: Given, body: Body) -> Result<Taken> {
+    let StayRequest { order: wanted, least_snapshot } = body.json()?;
+    let message = format!(
+        "the head is closing; it goes on if all {} stayers order the same before the window ends, \
+         and `headwater status` shows who has",
+        wanted.stayers.0.len()
+    );
+    order(&app, given, Request::Stay { order: wanted.into(), least_snapshot }, message).await
 }
 
 async fn end(State(app): Shared, given: Given, body: Body) -> Result<Taken> {
@@ -127,6 +144,7 @@ async fn order(app: &App, given: Given, request: Request, message: String) -> Re
     // A node that was frozen finds the caller's hang-up right behind its order. This lets the
     // connection see that, and drop this call.
     tokio::task::yield_now().await;
+    let is_stay = matches!(request, Request::Stay { .. });
     let (order, (reply, replied)) = (Order::given_at(given.mono_us, request), oneshot::channel());
     let call = async {
         app.backend.calls.send(Call::Order { order, reply }).await.ok()?;
@@ -137,6 +155,13 @@ async fn order(app: &App, given: Given, request: Request, message: String) -> Re
     let (code, message) = match reply.ok_or_else(Problem::stopping)? {
         Reply::Accepted => (StatusCode::OK, message),
         Reply::AcceptedForNow => (StatusCode::ACCEPTED, format!("{message}. {NOT_DURABLE}")),
+        Reply::Failed(failure @ Failure::Unvouched { best }) if is_stay => {
+            let text = format!(
+                "{failure}. Compare it with your books, or with the other firms' `saved`. To go on \
+                 from it, give the order again with `--least-snapshot {best}`"
+            );
+            return Err(Problem::new(ErrorCode::ConfirmationNeeded, text));
+        }
         Reply::Failed(failure) => return Err(failed(failure, app)),
         _ => return Err(Problem::new(ErrorCode::Other, "the member gave no order's reply: a bug")),
     };

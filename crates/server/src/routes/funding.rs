@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{DepositProgress, DepositStage, ErrorCode, WithdrawalProgress};
-use headwater_format::{DepositId, EntryId, Header};
+use headwater_format::{DepositId, EntryId, Header, LifeId};
 use headwater_ledger_net::{DepositState, LedgerError};
 use tokio::time::timeout;
 
@@ -26,14 +26,15 @@ async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<D
         let stage = DepositStage::NotOnLedger;
         return Ok(Json(DepositProgress { id, stage, is_final: false, deadline: None }));
     };
-    if found.deposit.head != app.head {
+    let (manifest, life) = (app.backend.manifest(), found.deposit.head);
+    if manifest.editions().all(|it| it.life() != life) {
         let message =
             format!("that deposit is for head {}: ask a member of it", found.deposit.head);
         return Err(Problem::new(ErrorCode::NotFound, message));
     }
     let (stage, is_final) = match found.state {
         DepositState::Absorbed { number }
-            if found.is_final && number < saved_header(&app).await?.deposits.count =>
+            if found.is_final && number < credited(&app, life).await? =>
         {
             (DepositStage::Credited, true)
         }
@@ -67,9 +68,10 @@ async fn withdrawal(
     // The best may be of another chain, which gave this number to another withdrawal.
     let saved = app.find_certificate(app.saved()).await.ok().flatten();
     let own = saved.filter(|it| it.listed_withdrawal(number).is_some()).or(best);
+    let life = app.backend.manifest().life();
     // A stalled or closed head takes in no more events, so the ledger has to say.
     if let Some(is_final) =
-        in_turn(&app, ledger.withdrawal_is_final(app.head, number, own.as_ref())).await?
+        in_turn(&app, ledger.withdrawal_is_final(life, number, own.as_ref())).await?
     {
         return progress(true, is_final);
     }
@@ -82,6 +84,17 @@ async fn withdrawal(
     let message =
         format!("no saved snapshot has withdrawal {number}: take it from the payments feed");
     Err(Problem::new(ErrorCode::NotSaved, message))
+}
+
+/// A deposit to that life with a lower number is credited. A later life also counts those that were refunded.
+async fn credited(app: &App, life: LifeId) -> Result<u64> {
+    let saved = saved_header(app).await?;
+    if app.backend.manifest().at(saved.edition()).life() == life {
+        return Ok(saved.deposits.count);
+    }
+    let lives = in_turn(app, app.backend.ledger.head(life)).await?.and_then(|it| it.lives);
+    let ended = lives.as_ref().and_then(|it| it.ending_of(life));
+    Ok(ended.map_or(0, |it| it.last.deposits.count.min(saved.deposits.count)))
 }
 
 /// The last that this member knows to be saved. It asks its peers only if it lacks that certificate.

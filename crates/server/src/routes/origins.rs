@@ -34,7 +34,8 @@ async fn origins(
     }
     let mut search = Search { wanted: entries.into_iter().collect(), ..Search::default() };
     // Another node may have listed the entries, and this one be behind it.
-    let mut end = before.unwrap_or(u64::MAX).min(app.barrier().await? + 1);
+    let mut end =
+        before.unwrap_or(u64::MAX).min(app.barrier_of(Party::Account(address)).await? + 1);
     let (deadline, mut length) = (Instant::now() + PAGE_TIME, 1u64);
     while end > 1 && !search.wanted.is_empty() {
         let start = end.saturating_sub(length).max(1);

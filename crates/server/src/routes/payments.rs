@@ -24,6 +24,7 @@ use crate::problem::{Problem, Result};
 const MAX_PAGE_PARTS: usize = 10_000;
 /// Or once it has taken this long.
 const PAGE_TIME: Duration = Duration::from_millis(500);
+const NEAR_ROUNDS: u64 = 8;
 
 pub fn routes() -> Routes {
     let of_address = async |State(app): Shared,
@@ -59,7 +60,7 @@ async fn feed(
     let deadline = Instant::now() + extract::wait(query.wait_ms.unwrap_or(0))?;
     let mut from = match query.from.as_deref() {
         None => Place::default(),
-        Some(FROM_NOW) => Place::start_of(app.barrier().await? + 1),
+        Some(FROM_NOW) => Place::start_of(app.barrier_of(party).await? + 1),
         Some(text) => text.parse().map_err(Problem::bad_request)?,
     };
     if is_limited && from.has_position_from(app.backend.plain_cursors_until) {
@@ -68,12 +69,15 @@ async fn feed(
         let error = ApiError::new(ErrorCode::BadRequest, message);
         return Err(error.resuming_from(from.cursor.snapshot).into());
     }
-    let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
-    let own = HeadMark::of(app.head);
+    let (own, mut barrier) = (HeadMark::of(app.head), Barrier::Unasked);
     // An unmarked cursor is known to be another head's only while this one has yet to get there.
     let is_unmarked = from.mark.is_none() && query.from.is_some_and(|text| text.contains('.'));
-    let is_early = is_unmarked && from.cursor.snapshot > app.saved().max(barrier.unwrap_or(0)) + 1;
-    if from.mark.is_some_and(|mark| mark != own) || (is_early && barrier.is_some()) {
+    let is_beyond = |barrier: &Barrier| from.cursor.snapshot > barrier.horizon(app).saved + 1;
+    if is_beyond(&barrier) {
+        barrier.pass(app, party).await;
+    }
+    let is_early = is_unmarked && is_beyond(&barrier);
+    if from.mark.is_some_and(|mark| mark != own) || (is_early && barrier.is_passed()) {
         let message =
             "that cursor is of another head: read this one from its start, with no `from`";
         return Err(Problem::new(ErrorCode::Conflict, message));
@@ -85,9 +89,8 @@ async fn feed(
         return Ok(Json(page).into_response());
     }
     loop {
-        let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
         let counts = is_limited || from.count.is_some();
-        let mut found = read_page(app, party, from, counts, limit, at).await?;
+        let (mut found, at) = read_page(app, party, (from, counts), limit, &mut barrier).await?;
         found.movements.retain_mut(|movement| lens.show(movement));
         if !query.sub_accounts {
             hide_sub_accounts(&mut found.movements);
@@ -98,7 +101,7 @@ async fn feed(
         let place = move |cursor| Place { cursor, count, mark: Some(own) };
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
-            found.caught_up &= barrier.is_some();
+            found.caught_up &= barrier.is_passed();
             let manifest = app.backend.manifest();
             return app
                 .off_thread(move || Ok(Json(page(found, &manifest, place)).into_response()))
@@ -113,38 +116,75 @@ async fn feed(
     }
 }
 
-/// In several short turns, between which other readers have theirs.
+/// It takes a round, so only a page that gets to the end waits for it.
+enum Barrier {
+    Unasked,
+    /// None in a stall.
+    Asked(Option<u64>),
+}
+
+impl Barrier {
+    /// False if it has been asked for before.
+    async fn pass(&mut self, app: &App, party: Party) -> bool {
+        let is_first = matches!(self, Self::Unasked);
+        if is_first {
+            *self = Self::Asked(
+                timeout(BARRIER_TIMEOUT, app.barrier_of(party)).await.ok().and_then(Result::ok),
+            );
+        }
+        is_first
+    }
+
+    fn is_passed(&self) -> bool {
+        matches!(self, Self::Asked(Some(_)))
+    }
+
+    fn horizon(&self, app: &App) -> Horizon {
+        let passed = if let Self::Asked(Some(saved)) = self { *saved } else { 0 };
+        Horizon { saved: app.saved().max(passed), settled: false }
+    }
+}
+
+/// In several short turns, between which other readers have theirs. It gives the last horizon too.
 async fn read_page(
     app: &App,
     party: Party,
-    from: Place,
-    counts: bool,
+    (from, counts): (Place, bool),
     limit: usize,
-    at: Horizon,
-) -> Result<store::Payments> {
-    let read = |from: Place, limit| {
+    barrier: &mut Barrier,
+) -> Result<(store::Payments, Horizon)> {
+    let read = |from: Place, limit, at| {
         app.read_history(move |db| match counts {
             true => from.counted_page(db, party, limit, at),
             false => db.turn_of_payments(party, from.cursor, limit, at).map(Some),
         })
     };
+    // A reader at the end would read in vain before the barrier.
+    if from.cursor.snapshot.saturating_add(NEAR_ROUNDS) > app.saved() {
+        barrier.pass(app, party).await;
+    }
     let unknown = || Problem::bad_request("this feed never gave that cursor");
-    let (deadline, mut page) =
-        (Instant::now() + PAGE_TIME, read(from, limit).await?.ok_or_else(unknown)?);
+    let (mut deadline, mut at) = (Instant::now() + PAGE_TIME, barrier.horizon(app));
+    let mut page = read(from, limit, at).await?.ok_or_else(unknown)?;
     let parts =
         |page: &store::Payments| page.movements.iter().map(|it| it.kind.listed()).sum::<usize>();
-    while !page.caught_up
-        && page.movements.len() < limit
-        && parts(&page) < MAX_PAGE_PARTS
-        && Instant::now() < deadline
-    {
+    loop {
+        if page.caught_up && barrier.pass(app, party).await {
+            let read_through = std::mem::replace(&mut at, barrier.horizon(app)).saved;
+            (page.caught_up, deadline) = (at.saved <= read_through, Instant::now() + PAGE_TIME);
+        }
+        let is_full = page.movements.len() >= limit || parts(&page) >= MAX_PAGE_PARTS;
+        if page.caught_up || is_full || Instant::now() >= deadline {
+            return Ok((page, at));
+        }
         let from = Place { cursor: page.next, count: counts.then(|| Count::of(party)), ..from };
         // The next page meets any hole again, and reports it.
-        let Ok(Some(more)) = read(from, limit - page.movements.len()).await else { break };
+        let Ok(Some(more)) = read(from, limit - page.movements.len(), at).await else {
+            return Ok((page, at));
+        };
         page.movements.extend(more.movements);
         (page.next, page.caught_up) = (more.next, more.caught_up);
     }
-    Ok(page)
 }
 
 fn page(

@@ -21,14 +21,15 @@ use crate::app::{Routes, Shared};
 use crate::problem::{Problem, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const CONDITIONS: [Condition; 7] = [
-    Condition::Recovering,
-    Condition::Opening,
-    Condition::Saving,
-    Condition::Stalled,
-    Condition::Halted,
-    Condition::Closing,
-    Condition::Settled,
+const CONDITIONS: [(&str, Condition); 8] = [
+    ("recovering", Condition::Recovering),
+    ("opening", Condition::Opening),
+    ("saving", Condition::Saving),
+    ("stalled", Condition::Stalled),
+    ("halted", Condition::Halted),
+    ("closing", Condition::Closing),
+    ("settled", Condition::Settled),
+    ("paid_out", Condition::PaidOut),
 ];
 
 pub fn routes() -> Routes {
@@ -84,6 +85,14 @@ impl Gauges {
             "1 once this firm has left, and may stop its node",
             situation == Situation::Left,
         );
+        let (is_wanted, missing) = (node.stay_to_order().is_some(), node.stay_waits_for().len());
+        self.add("stay_needs_order", "1 while others' stay waits for this operator", is_wanted);
+        self.add("stay_orders_missing", "Stayers that have yet to order its stay", missing as u64);
+        self.add(
+            "stays",
+            "How many the head has had",
+            node.member.life.as_ref().map_or(0, |it| it.stays),
+        );
         if let Some(ms) = node.wait_ms() {
             let help = "The wait that the status page shows";
             self.0.register("wait_seconds", help, ConstGauge::new(ms / 1000.0));
@@ -97,8 +106,7 @@ impl Gauges {
     }
 
     fn of_member(&mut self, status: &Status) {
-        let conditions =
-            CONDITIONS.map(|one| (format!("{one:?}").to_lowercase(), one == status.condition));
+        let conditions = CONDITIONS.map(|(name, one)| (name.to_owned(), one == status.condition));
         self.labelled("condition", "1 for the member's condition", "condition", conditions);
         for (name, help, listed) in [
             ("waiting_for", "1 for a member that the head waits for", &status.waiting_for),

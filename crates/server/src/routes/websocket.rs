@@ -29,7 +29,7 @@ async fn upgrade(
         let cut_off = async {
             tokio::select! { () = connection.displaced() => {}, () = app.access.revoked(&grant) => {} }
         };
-        budget.charge(stream::converse(app.clone(), grant.clone(), socket, query.retry_after, cut_off)).await;
+        budget.charge(stream::converse(app.clone(), grant.clone(), socket, query, cut_off)).await;
         drop(slot);
     });
     Ok(([(FORMAT_HEADER, "3")], accepted))

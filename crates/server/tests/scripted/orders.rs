@@ -14,23 +14,35 @@ use tokio::net::TcpListener;
 
 use crate::rig::Rig;
 
+/// The status code and the body, if that is the member's answer.
+async fn close_with(answer: Reply) -> (u16, String) {
+    let mut rig = Rig::start(|_| {}).await;
+    let http = headwater_http::client_builder(&rig.url, None).unwrap().build().unwrap();
+    let order = http
+        .post(format!("{}/v1/head/close", rig.url))
+        .bearer_auth(rig.token(Scope::Admin).secret());
+    let closing = tokio::spawn(order.json(&serde_json::json!({ "confirm": rig.head.id })).send());
+    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply }) =
+        rig.calls.recv().await
+    else {
+        panic!("expected a close")
+    };
+    reply.send(answer).unwrap();
+    let response = closing.await.unwrap().unwrap();
+    (response.status().as_u16(), response.text().await.unwrap())
+}
+
 #[tokio::test]
 async fn only_an_order_that_is_durable_gets_200() {
     for (answer, code) in [(Reply::Accepted, 200), (Reply::AcceptedForNow, 202)] {
-        let mut rig = Rig::start(|_| {}).await;
-        let http = headwater_http::client_builder(&rig.url, None).unwrap().build().unwrap();
-        let order = http
-            .post(format!("{}/v1/head/close", rig.url))
-            .bearer_auth(rig.token(Scope::Admin).secret());
-        let closing =
-            tokio::spawn(order.json(&serde_json::json!({ "confirm": rig.head.id })).send());
-        let Some(Call::Order { order: Order { request: Request::Close, .. }, reply }) =
-            rig.calls.recv().await
-        else {
-            panic!("expected a close")
-        };
-        reply.send(answer).unwrap();
-        assert_eq!(closing.await.unwrap().unwrap().status(), code);
+        assert_eq!(close_with(answer).await.0, code);
+    }
+}
+
+#[tokio::test]
+async fn a_close_that_is_not_durable_says_that_a_groups_other_nodes_may_stay() {
+    for (answer, warns) in [(Reply::Accepted, false), (Reply::AcceptedForNow, true)] {
+        assert_eq!(close_with(answer).await.1.contains("has ordered a stay"), warns);
     }
 }
 

@@ -76,6 +76,7 @@ impl Rig {
             names: watch::channel(Vec::new()).1,
             preparations: mpsc::channel(1).0,
             stages: tokio::sync::watch::channel(Vec::new()).1,
+            saved_transfers: Default::default(),
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
             tuning: Tuning::default(),

@@ -4,6 +4,7 @@
 //! and firm 3 may join.
 
 mod clients;
+mod groups;
 mod liars;
 #[cfg(test)]
 mod tests;

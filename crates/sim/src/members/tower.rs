@@ -3,13 +3,15 @@
 use headwater_format::{KnownManifest, Manifest, SecretKey, Transfer, ViewQuery};
 use headwater_guard::{Guard, Knowledge};
 use headwater_ledger::Ledger;
-use headwater_marks::{Contact, Memory, Reply};
+use headwater_marks::{Contact, Memory, Reply, obstacle_after_a_stay};
 
 pub struct Tower {
     known: KnownManifest,
     guard: Guard,
     pub memory: Memory,
     pub is_down: bool,
+    /// Release 0.9.0 has started it.
+    pub predates_stays: bool,
 }
 
 impl Tower {
@@ -20,13 +22,22 @@ impl Tower {
             guard,
             memory: Memory::default(),
             is_down: false,
+            predates_stays: false,
         }
     }
 
     pub fn answer(&mut self, contact: &Contact) -> Option<Reply> {
         let next = (!self.is_down).then(|| self.memory.after(contact, self.known.newest()))?;
         let obstacle = next.map(|next| self.memory = next).err().map(|why| why.to_string());
-        Some(Reply { memory: self.memory.clone(), obstacle, asked_us: contact.asked_us })
+        let predates_stays = self.predates_stays;
+        let after_a_stay = obstacle_after_a_stay(self.known.newest()).filter(|_| predates_stays);
+        let obstacle = obstacle.or(after_a_stay.map(String::from));
+        Some(Reply {
+            memory: self.memory.clone(),
+            obstacle,
+            asked_us: contact.asked_us,
+            predates_stays,
+        })
     }
 
     pub fn guard(&mut self, ledger: &Ledger) -> Vec<Transfer> {

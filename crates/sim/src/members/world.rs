@@ -4,25 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Answer, Certificate, Hash, Manifest, Operation, Rank, Round, Transfer, ViewQuery,
+    Answer, Certificate, Hash, Manifest, Operation, PublicKey, Rank, Round, Transfer, ViewQuery,
 };
+use headwater_group::{self as group, Core, Replica};
 use headwater_head::{
-    Config, Effect, Event, FIRST_JOINER, Fetch, Incarnation, Job, Leaver, LinkId, Member, Message,
-    NodeKeys, Notice, Now, Reply, StayVote, Ticket, Tuning,
+    Config, Effect, Event, FIRST_JOINER, Fetch, Found, Incarnation, Job, Leaver, LinkId, Member,
+    Message, NodeKeys, Notice, Now, Reply, StayVote, Ticket, Tuning, left_out_caller,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::TestMember;
 use headwater_lookout::Sighting;
 use headwater_marks::Contact;
-use headwater_store::{Backlog, Database, FakeDisk, Horizon, Log, Record, StoreConfig};
+use headwater_store::{Backlog, Database, FakeDisk, Horizon, Log, Offer, Record, StoreConfig};
 
+use super::groups::{Call, Grouped};
 use super::tower::Tower;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::node::EPOCH_MS;
 
 pub const BLOCK_US: u64 = 200_000;
-const LINK_US: u64 = 400;
+pub(super) const LINK_US: u64 = 400;
 const STORE: StoreConfig = StoreConfig { history_bytes: 4 << 20, segment_bytes: 256 << 10 };
 
 pub struct Firm {
@@ -33,19 +35,29 @@ pub struct Firm {
     pub disk: FakeDisk,
     pub process: Option<Process>,
     pub tower: Option<Tower>,
+    /// The nodes of its group. The first has the keys, the manifest and the watchtower for all.
+    pub group: Option<[usize; 3]>,
+    /// For its next start only: the first snapshot of a life whose stayers its last process had heard.
+    pub has_heard: Option<u64>,
+    /// Likewise: how far its last program had got in its group's log.
+    legacy: Option<(u64, u64)>,
+    /// It starts as a staged program does, so a new folder gets the format of release 0.9.0.
+    pub is_staged: bool,
     runs: u64,
 }
 
 pub struct Process {
-    member: Member,
+    member: Core,
+    pub(super) grouped: Option<Grouped>,
     log: Log,
     pub db: Database,
     /// The highest snapshot that it may show.
     pub saved: u64,
     contact: Arc<Contact>,
-    seat: Arc<Manifest>,
+    pub(super) seat: Arc<Manifest>,
     known: Arc<Manifest>,
-    incarnation: Incarnation,
+    /// Who it is to peers. None while it follows.
+    pub voice: Option<Incarnation>,
     /// With the firm at the far end.
     pub links: BTreeMap<LinkId, usize>,
     query: Option<ViewQuery>,
@@ -54,8 +66,9 @@ pub struct Process {
     poll_at_us: u64,
 }
 
-enum Task {
+pub(super) enum Task {
     Event(Event),
+    Group(group::Event),
     Poll { at_us: u64 },
     Sync,
     CallTower,
@@ -87,6 +100,12 @@ pub struct World {
     /// The ledger gets no `Payout` from these firms.
     pub pays_no_lists: BTreeSet<usize>,
     pub pays_no_pages: bool,
+    /// What these nodes append waits until they are taken out of here.
+    pub stuck_logs: BTreeSet<usize>,
+    /// The highest snapshot of which each firm has been given something in a call.
+    pub given_in_calls: BTreeMap<usize, u64>,
+    /// These nodes see each block after all others.
+    pub late_viewers: BTreeSet<usize>,
     /// These firms have said that they may show clients no snapshot.
     pub exposed: BTreeSet<usize>,
     /// It has run rounds before the turn.
@@ -97,12 +116,29 @@ pub struct World {
     links_made: LinkId,
     /// By the leaver's link: the firm that calls, and the link on which that expects the reply.
     calls: BTreeMap<LinkId, (usize, LinkId)>,
+    pub(super) followers_calls: BTreeMap<LinkId, Call>,
 }
 
 impl Firm {
+    pub fn is_full(&self) -> bool {
+        self.process.as_ref().is_some_and(|it| !it.db.has_room())
+    }
+
     pub fn new(keys: TestMember, manifest: &Manifest, seed: u64) -> Self {
         let (manifest, disk) = (manifest.clone(), FakeDisk::new(seed));
-        Self { keys, next_keys: None, manifest, disk, process: None, tower: None, runs: 0 }
+        Self {
+            keys,
+            next_keys: None,
+            manifest,
+            disk,
+            process: None,
+            tower: None,
+            group: None,
+            has_heard: None,
+            legacy: None,
+            is_staged: false,
+            runs: 0,
+        }
     }
 }
 
@@ -121,6 +157,9 @@ impl World {
             rounds: BTreeMap::new(),
             stay_votes: Vec::new(),
             pays_no_pages: false,
+            stuck_logs: BTreeSet::new(),
+            given_in_calls: BTreeMap::new(),
+            late_viewers: BTreeSet::new(),
             stranded,
             certificates,
             answers,
@@ -131,6 +170,7 @@ impl World {
             exposed: BTreeSet::new(),
             has_joiner_followed: false,
             calls: BTreeMap::new(),
+            followers_calls: BTreeMap::new(),
             agenda,
             offers,
             tip_made_us,
@@ -152,26 +192,33 @@ impl World {
 
     pub fn start(&mut self, firm: usize) {
         self.trace(firm, "starts");
-        let (now, this) = (self.now(), &mut self.firms[firm]);
+        let Firm { keys, manifest, tower, .. } = &self.firms[self.firm_of(firm)];
+        let (settings, has_tower) = ((keys.clone(), manifest.clone()), tower.is_some());
+        let (now, group, this) = (self.now(), self.group_config(firm), &mut self.firms[firm]);
+        (this.keys, this.manifest) = settings;
         let (head, TestMember { head: key, fuel, .. }) =
             (this.manifest.head_id(), this.keys.clone());
-        let (log, db, summary) =
-            headwater_store::open(Arc::new(this.disk.clone()), head, self.store)
-                .expect("the disk is sound");
+        let disk = Arc::new(this.disk.clone());
+        let opened = match this.is_staged {
+            true => headwater_store::open_as_staged(disk, head, self.store),
+            false => headwater_store::open(disk, head, self.store),
+        };
+        let (log, db, summary) = opened.expect("the disk is sound");
         let incarnation = Incarnation::new(head, now.wall_ms, self.dice.any(), &key);
         let seat = Arc::new(this.manifest.first_with(&key.public()).expect("it is a member"));
         let (manifest, tuning) = (this.manifest.clone(), Tuning::default());
         let tuning = Tuning { inline_transfers: self.dice.one_of(&[0, 256]), ..tuning };
-        let config = Config {
-            manifest,
-            head_key: key,
-            fuel_key: fuel,
-            incarnation,
-            has_tower: this.tower.is_some(),
-            tuning,
+        let config =
+            Config { manifest, head_key: key, fuel_key: fuel, incarnation, has_tower, tuning };
+        let grouped = group.as_ref().map(|_| Grouped::in_life(summary.life_of(head)));
+        let member = match group {
+            Some(group) => {
+                let replica = Replica::new(group, config, summary, &db, now);
+                Core::Grouped(replica.inheriting(this.legacy.take()).into())
+            }
+            None => Core::Lone(Member::new(config, summary, now).into()),
         };
-        let (member, (links, query, unwritten, written)) =
-            (Member::new(config, summary, now), <_>::default());
+        let (links, query, unwritten, written) = <_>::default();
         let poll_at_us = u64::MAX;
         this.process = Some(Process {
             member,
@@ -181,7 +228,8 @@ impl World {
             contact: Arc::default(),
             known: seat.clone(),
             seat,
-            incarnation,
+            voice: grouped.is_none().then_some(incarnation),
+            grouped,
             links,
             query,
             unwritten,
@@ -189,13 +237,18 @@ impl World {
             poll_at_us,
         });
         this.runs += 1;
+        if let Some(first) = this.has_heard.take() {
+            self.tell(firm, Event::HeardStayers { first });
+        }
         self.give_next_keys(firm);
         self.call_tower(firm);
         self.poll_by(firm, 0);
     }
 
     pub fn give_next_keys(&mut self, firm: usize) {
-        if let Some(TestMember { head, fuel, .. }) = self.firms[firm].next_keys.clone() {
+        if let Some(TestMember { head, fuel, .. }) =
+            self.firms[self.firm_of(firm)].next_keys.clone()
+        {
             self.tell(firm, Event::Keys(Box::new(NodeKeys { head, fuel })));
         }
     }
@@ -206,8 +259,16 @@ impl World {
         self.firms[firm].process = None;
     }
 
+    /// Another program is to take this one's place in its process.
+    pub fn give_way(&mut self, firm: usize) {
+        let this = &mut self.firms[firm];
+        this.legacy = this.process.as_ref().and_then(|it| it.member.legacy());
+        self.stop(firm);
+    }
+
     pub fn lose_power(&mut self, firm: usize) {
         self.stop(firm);
+        (self.firms[firm].has_heard, self.firms[firm].legacy) = (None, None);
         self.firms[firm].disk.crash();
     }
 
@@ -220,12 +281,13 @@ impl World {
     }
 
     fn call_tower(&mut self, firm: usize) {
-        if self.firms[firm].tower.is_some() {
+        if self.firms[self.firm_of(firm)].tower.is_some() {
             self.after(LINK_US, firm, Task::CallTower);
         }
     }
 
     pub fn cut_links(&mut self, firm: usize) {
+        self.cut_mates(firm);
         let links = self.firms[firm].process.as_ref().map(|it| it.links.clone());
         for link in links.unwrap_or_default().into_keys() {
             self.close(firm, link);
@@ -239,12 +301,32 @@ impl World {
         }
     }
 
+    pub(super) fn set_voice(&mut self, firm: usize, voice: Option<Incarnation>) {
+        let Some(process) = &mut self.firms[firm].process else { return };
+        process.voice = voice;
+        process.links.clone().into_keys().for_each(|link| self.close(firm, link));
+    }
+
+    pub(super) fn new_link(&mut self) -> LinkId {
+        self.links_made += 1;
+        self.links_made
+    }
+
+    pub(super) fn firm_funded_by(&self, funds: PublicKey) -> usize {
+        self.firms.iter().position(|it| it.keys.funds.public() == funds).expect("it is a firm")
+    }
+
     /// As in a handshake, both must be under the same manifest, unless the first is about to join.
     fn make_links(&mut self) {
-        for (a, b) in (0..self.firms.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        let voices = Vec::from_iter((0..self.firm_count()).filter_map(|it| self.voice_of(it)));
+        for (a, b) in (0..voices.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            let (a, b) = (voices[a], voices[b]);
             let (Some(one), Some(other)) = (&self.firms[a].process, &self.firms[b].process) else {
                 continue;
             };
+            if one.links.values().any(|&it| it == b) {
+                continue;
+            }
             let is_early = one.seat.hash() != other.seat.hash();
             let card = |firm: usize, seat: &Manifest| {
                 Some(
@@ -256,12 +338,13 @@ impl World {
                 && card(a, &other.seat).is_none()
                 && other.known.hash() == one.seat.hash()
                 && card(b, &one.seat) == card(b, &other.seat);
-            if (is_early && !may_join) || one.links.values().any(|&it| it == b) {
+            if is_early && !may_join {
                 continue;
             }
             self.links_made += 1;
             let (link, seat) = (self.links_made, one.seat.clone());
-            for (near, far, incarnation) in [(a, b, other.incarnation), (b, a, one.incarnation)] {
+            for (near, far, voice) in [(a, b, other.voice), (b, a, one.voice)] {
+                let incarnation = voice.expect("it speaks");
                 let peer = seat.member_funded_by(&self.firms[far].keys.funds.public());
                 let peer = peer.map(|it| if is_early && far == a { FIRST_JOINER + it } else { it });
                 self.firms[near].process.iter_mut().for_each(|it| _ = it.links.insert(link, far));
@@ -273,26 +356,37 @@ impl World {
         }
     }
 
-    fn call_leaver(&mut self, caller: usize, leaver: &Leaver, asked: Fetch) {
+    pub fn call_leaver(&mut self, caller: usize, leaver: &Leaver, asked: Fetch) {
         let Leaver { manifest, own_key, .. } = leaver;
         // One that is down leaves the call unanswered.
-        if self.firms[super::LEAVER].process.is_some() {
-            self.links_made += 1;
-            let (link, peer) = (self.links_made, manifest.member_of(&own_key.public()));
-            let incarnation = Incarnation::guest(manifest.head_id(), own_key);
+        let firm = self.firm_funded_by(manifest.members[leaver.place].keys.funds);
+        if let Some(far) = self.voice_of(firm) {
+            let place = manifest.member_of(&own_key.public()).expect("it was a member");
+            let seat = &self.firms[far].process.as_ref().expect("it speaks").seat;
+            let first = match left_out_caller(seat, manifest.hash(), place) {
+                Some((_, first)) => first,
+                None if seat.life() == manifest.life() => 0,
+                None => return,
+            };
+            let (link, incarnation) =
+                (self.new_link(), Incarnation::guest(manifest.head_id(), own_key));
             self.calls.insert(link, (caller, leaver.link()));
-            self.tell(
-                super::LEAVER,
-                Event::LinkUp { link, peer: peer.expect("it was a member"), incarnation },
-            );
-            self.tell(super::LEAVER, Event::Message { link, message: Message::Fetch(asked) });
+            self.tell(far, Event::LinkUp { link, peer: first + place, incarnation });
+            self.tell(far, Event::Message { link, message: Message::Fetch(asked) });
         }
     }
 
     pub fn tell(&mut self, firm: usize, event: Event) {
+        self.tell_group(firm, group::Event::Member(event));
+    }
+
+    pub(super) fn tell_group(&mut self, firm: usize, event: group::Event) {
+        if let group::Event::LinkDown { link } = &event {
+            self.forget_mate(firm, *link);
+        }
         let now = self.now();
         let Some(process) = &mut self.firms[firm].process else { return };
-        if let Event::LinkDown { link } = &event {
+        if let group::Event::Member(Event::LinkDown { link }) = &event {
             process.links.remove(link);
         }
         process.member.handle(now, event);
@@ -307,12 +401,14 @@ impl World {
         }
     }
 
-    fn after(&mut self, delay_us: u64, firm: usize, task: Task) {
+    pub(super) fn after(&mut self, delay_us: u64, firm: usize, task: Task) {
         self.agenda.after(delay_us, (firm, self.firms[firm].runs, task));
     }
 
     pub fn run_us(&mut self, duration_us: u64) {
         self.make_links();
+        self.link_mates();
+        self.beat();
         let limit_us = self.agenda.now_us() + duration_us;
         while let Some((firm, run, task)) = self.agenda.next_by(limit_us) {
             if self.firms[firm].runs == run {
@@ -351,28 +447,36 @@ impl World {
             inherited: None,
             offer_answered: Some(sent),
         };
-        let delay_us = self.dice.up_to(BLOCK_US / 4);
+        let lag_us = if self.late_viewers.contains(&firm) { BLOCK_US / 2 } else { 0 };
+        let delay_us = self.dice.up_to(BLOCK_US / 4) + lag_us;
         self.after(delay_us, firm, Task::Event(Event::Ledger(Box::new(sighting))));
     }
 
     fn perform(&mut self, firm: usize, task: Task) {
-        let now = self.now();
-        let Firm { process: Some(process), tower, .. } = &mut self.firms[firm] else { return };
+        let (now, owner) = (self.now(), self.firm_of(firm));
+        let Some(process) = &mut self.firms[firm].process else { return };
         match task {
             Task::CallTower => {
-                let reply = tower.as_mut().and_then(|it| it.answer(&process.contact));
+                let contact = process.contact.clone();
+                let reply = self.firms[owner].tower.as_mut().and_then(|it| it.answer(&contact));
                 let event = reply.map_or(Event::TowerLost, |it| Event::Tower(it.into()));
                 self.after(LINK_US, firm, Task::Event(event));
             }
             Task::Event(Event::Message { .. }) if self.deaf.contains(&firm) => {}
             Task::Event(event) => self.tell(firm, event),
+            Task::Group(event) => self.tell_group(firm, event),
             Task::Run(job) => {
                 let done = job.run(&process.db);
                 self.tell(firm, Event::Done(done));
             }
+            Task::Sync if self.stuck_logs.contains(&firm) => self.after(BLOCK_US, firm, Task::Sync),
             Task::Sync => {
                 let records = std::mem::take(&mut process.unwritten);
-                process.log.append(&records).expect("the disk is sound");
+                // The disk is sound, so the log refuses a record, and no story mends that.
+                if let Err(refusal) = process.log.append(&records) {
+                    assert!(self.firms[firm].is_staged || self.firms[firm].is_full(), "{refusal}");
+                    return self.tell(firm, Event::LogFailed(refusal.to_string()));
+                }
                 process.written += records.len() as u64;
                 let records = process.written;
                 self.tell(firm, Event::Durable { records });
@@ -382,19 +486,28 @@ impl World {
                 let wake_at_us = process.member.wake_at_us().max(now.mono_us + 1);
                 process.poll_at_us = u64::MAX;
                 self.poll_by(firm, wake_at_us);
-                effects.into_iter().for_each(|effect| self.carry_out(firm, effect));
+                effects.into_iter().for_each(|effect| self.carry_out_any(firm, effect));
             }
             Task::Poll { .. } => {}
         }
     }
 
-    fn carry_out(&mut self, firm: usize, effect: Effect) {
-        let delay_us = self.dice.up_to(2_000);
+    pub(super) fn carry_out(&mut self, firm: usize, effect: Effect) {
+        let (delay_us, owner) = (self.dice.up_to(2_000), self.firm_of(firm));
         let Some(process) = &mut self.firms[firm].process else { return };
         match effect {
             Effect::AskLeaver { leaver, fetch } => self.call_leaver(firm, &leaver, fetch),
             Effect::Send { links, message: Message::Served { asked, found } } => {
                 if let Some((caller, link)) = self.calls.remove(&links[0]) {
+                    let given = match (asked, &found) {
+                        (_, Found::Rounds(all)) => all.last().map_or(0, |it| it.header.number),
+                        (Fetch::History { until, .. }, Found::History(Offer::Part(_))) => until - 1,
+                        (Fetch::Index { checkpoint }, Found::Index(_)) => checkpoint,
+                        (Fetch::Pieces { checkpoint, .. }, Found::Pieces(_)) => checkpoint,
+                        _ => 0,
+                    };
+                    let highest = self.given_in_calls.entry(self.firm_of(caller)).or_default();
+                    *highest = given.max(*highest);
                     self.after(
                         LINK_US,
                         caller,
@@ -402,14 +515,15 @@ impl World {
                     );
                 }
             }
-            Effect::Executed(_) => _ = self.dumb.entry(firm).and_modify(|it| *it = true),
+            Effect::Executed(_) => _ = self.dumb.entry(owner).and_modify(|it| *it = true),
             Effect::Send { links, message } => {
                 if let Message::Stay(vote) = &message {
                     self.stay_votes.push((firm, **vote));
                 }
                 let open = process.links.clone().into_iter().filter(|it| links.contains(&it.0));
                 let is_heard = |far: &usize| {
-                    self.dumb.get(&firm) != Some(&true) || self.dumb.contains_key(far)
+                    self.dumb.get(&owner) != Some(&true)
+                        || self.dumb.contains_key(&self.firm_of(*far))
                 };
                 for (link, far) in Vec::from_iter(open.filter(|it| is_heard(&it.1))) {
                     self.after(
@@ -439,9 +553,11 @@ impl World {
                     .take_if(|it| is_last && *it != firm)
                     .inspect(|&it| self.lose_power(it));
             }
-            Effect::Reseated { manifest, incarnation, .. } => {
-                (process.seat, process.incarnation) = (manifest, incarnation);
-                process.links.clone().into_keys().for_each(|link| self.close(firm, link));
+            Effect::Reseated { manifest, incarnation, head_key } => {
+                let in_term = |term| incarnation.in_term(term, manifest.head_id(), &head_key);
+                let voice = process.voice.map(|was| was.term.map_or(incarnation, in_term));
+                process.seat = manifest;
+                self.set_voice(firm, voice);
             }
             Effect::Manifest { known, .. } | Effect::Agreed(known) => {
                 process.known =
@@ -453,14 +569,14 @@ impl World {
                 self.answers.extend(all.into_iter().map(|it| (firm, it.0, it.1)))
             }
             Effect::Reply { ticket, reply } => _ = self.replies.insert(ticket, reply),
-            Effect::Offer(transfer) if self.sole_guard.is_none_or(|it| it == firm) => {
+            Effect::Offer(transfer) if self.sole_guard.is_none_or(|it| it == owner) => {
                 let is_withheld = match transfer.body.operation.as_deref() {
-                    Some(Operation::Payout { .. }) => self.pays_no_lists.contains(&firm),
+                    Some(Operation::Payout { .. }) => self.pays_no_lists.contains(&owner),
                     Some(Operation::Fanout { .. }) => self.pays_no_pages,
                     _ => false,
                 };
                 self.offers
-                    .extend((!is_withheld && !self.dumb.contains_key(&firm)).then_some(transfer));
+                    .extend((!is_withheld && !self.dumb.contains_key(&owner)).then_some(transfer));
             }
             Effect::Exposed(true) => _ = self.exposed.insert(firm),
             Effect::Exposed(false) => _ = self.exposed.remove(&firm),

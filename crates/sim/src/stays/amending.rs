@@ -1,7 +1,7 @@
 //! Amendments before a stay, after one, and cut short by one.
 
 use headwater_format::{Changing, Manifest};
-use headwater_head::{Approval, Event, Request};
+use headwater_head::{Approval, LeaversRisk, Request};
 use headwater_ledger::testkit::TestMember;
 
 use super::Story;
@@ -11,7 +11,7 @@ use crate::members::world::BLOCK_US;
 impl Story {
     /// It is the last, and runs once it is to join.
     pub(super) fn joiner(&self) -> usize {
-        self.world.firms.len() - 1
+        self.world.firm_count() - 1
     }
 
     pub(super) fn is_in(&self, firm: usize, manifest: &Manifest) -> bool {
@@ -20,22 +20,28 @@ impl Story {
 
     pub(super) fn take_manifest(&mut self, manifest: Manifest) {
         self.members =
-            (0..self.world.firms.len()).filter(|&it| self.is_in(it, &manifest)).collect();
+            (0..self.world.firm_count()).filter(|&it| self.is_in(it, &manifest)).collect();
         (self.manifest, self.proposed) = (manifest, None);
     }
 
-    /// The terms change, and perhaps a firm joins or replaces its head key.
+    /// The terms change, and perhaps a firm joins, leaves or replaces its head key.
     pub(super) fn propose(&mut self) {
         let (mut next, joiner) = (self.manifest.amended(), self.joiner());
         next.terms.checkpoint_transfers += 1;
         let place = self.world.dice.index(self.members.len());
         let firm = self.members[place];
-        if self.world.firms[firm].next_keys.is_none() && self.world.dice.percent(50) {
+        if self.members.len() > 2 && self.world.dice.percent(30) {
+            self.paths.reach("a firm was to leave");
+            next.members.remove(place);
+            self.leavers.insert(firm);
+            // It goes only once its lists are paid.
+            self.world.pays_no_lists.clear();
+        } else if self.world.firms[firm].next_keys.is_none() && self.world.dice.percent(50) {
             let fresh = TestMember::new(firm, next.edition().into());
             let keys = TestMember { head: fresh.head, ..self.world.firms[firm].keys.clone() };
             next.members[place] = keys.card();
             self.world.firms[firm].next_keys = Some(keys);
-            self.world.give_next_keys(firm);
+            self.world.nodes_of(firm).into_iter().for_each(|it| self.world.give_next_keys(it));
         }
         if !self.has_called_joiner && self.world.dice.percent(50) {
             self.paths.reach_if(!next.is_of_first_life(), "a firm was to join after a stay");
@@ -45,15 +51,21 @@ impl Story {
         self.proposed = Some(next);
     }
 
-    pub(super) fn approve(&mut self, firm: usize) {
+    pub(super) fn approve(&mut self, node: usize) {
+        let firm = self.world.firm_of(node);
         let Some(manifest) = self.proposed.clone().filter(|_| self.members.contains(&firm)) else {
             return;
         };
         if self.orders.is_empty() && self.highest().header.changing().is_none() {
-            let approval =
-                Approval { manifest, most_owned: Default::default(), despite: Vec::new() };
-            let request = Request::Approve(Some(approval.into()));
-            self.world.tell(firm, Event::Request { ticket: 0, request });
+            let mut approval =
+                Approval { manifest, most_owned: <_>::default(), despite: Vec::new() };
+            if !self.is_in(firm, &approval.manifest) {
+                let units = self.manifest.units();
+                approval.most_owned =
+                    units.iter().map(|it| (it.asset, u64::from(u32::MAX))).collect();
+                approval.despite.push(LeaversRisk::Pending);
+            }
+            self.request(node, Request::Approve(Some(approval.into())));
         }
     }
 
@@ -62,7 +74,8 @@ impl Story {
         let is_signed = |it: &Manifest| self.highest().header.manifest_hash() == it.hash();
         if let Some(next) = self.proposed.clone().filter(is_signed) {
             self.take_manifest(next);
-            self.order(&Vec::from_iter(self.orders.keys().copied()));
+            let stayers = self.orders.keys().copied().filter(|it| self.members.contains(it));
+            self.order(&Vec::from_iter(stayers));
         }
     }
 

@@ -1,10 +1,11 @@
-//! Clients that pass coins among firms and outside owners, and send each transfer until it has ended.
+//! Clients that pass coins among firms and outside owners, offer them, withdraw them, and send each
+//! transfer until it has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{
-    Address, Answer, Body, EntryId, Manifest, Output, Refusal, Rejection, SecretKey, Transfer,
-    TransferId, encode,
+    Account, Address, Answer, Asset, Body, Entry, EntryId, HeadId, Link, Manifest, Offer, Offered,
+    Output, Price, Refusal, Rejection, SecretKey, Transfer, TransferId, encode,
 };
 use headwater_head::{Event, Sender, Ticket};
 use headwater_ledger::testkit::address;
@@ -13,18 +14,37 @@ use crate::members::world::{BLOCK_US, World};
 use crate::{Paths, Verdict};
 
 pub const COIN: u64 = 1_000_003;
+/// No client waits for the answers with this ticket.
+pub const UNHEARD: Ticket = Ticket::MAX;
 
 #[derive(Clone, Copy)]
 pub struct Coin {
     pub entry: EntryId,
     pub owner: usize,
     pub made_in: u64,
+    pub asset: Asset,
+    /// Its owner has offered it to this one.
+    pub taker: Option<usize>,
+}
+
+/// What a transfer does with its coin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Deed {
+    PayTo(usize),
+    Withdraw,
+    WithdrawInAList,
+    OfferTo(usize),
+    /// Its maker takes it back, or its taker declines it.
+    EndOffer {
+        by: usize,
+    },
 }
 
 struct Open {
     coin: Coin,
-    /// None for a withdrawal.
-    payee: Option<usize>,
+    deed: Deed,
+    /// The owner whose book it continues, and that book's last link.
+    book: Option<(usize, TransferId)>,
     due_us: u64,
     /// The firms that have it on their disks, and so owe a final answer.
     pending_at: BTreeSet<usize>,
@@ -32,6 +52,9 @@ struct Open {
 
 #[derive(Default)]
 pub struct Clients {
+    head: HeadId,
+    /// By owner, its book's last link. An owner that has one under way is left out.
+    books: BTreeMap<usize, TransferId>,
     /// The firms' funds keys, and then the outside owners'.
     pub owners: Vec<SecretKey>,
     pub coins: Vec<Coin>,
@@ -44,9 +67,18 @@ pub struct Clients {
     pub answered_for: BTreeMap<usize, u64>,
 }
 
+fn book_for(owner: usize, deed: Deed) -> Option<usize> {
+    match deed {
+        Deed::PayTo(_) | Deed::Withdraw => None,
+        Deed::WithdrawInAList | Deed::OfferTo(_) => Some(owner),
+        Deed::EndOffer { by } => Some(by),
+    }
+}
+
 impl Clients {
-    pub fn new(owners: Vec<SecretKey>) -> Self {
-        Self { owners, ..Self::default() }
+    pub fn new(head: HeadId, owners: Vec<SecretKey>) -> Self {
+        let books = owners.iter().map(|it| Account::initial(&address(it)).last).enumerate();
+        Self { head, books: books.collect(), owners, ..Self::default() }
     }
 
     pub fn address(&self, owner: usize) -> Address {
@@ -62,25 +94,67 @@ impl Clients {
     }
 
     pub fn begin_any(&mut self, members: &[usize], world: &mut World) {
-        if !self.coins.is_empty() {
-            let dice = &mut world.dice;
-            let coin = self.coins.swap_remove(dice.index(self.coins.len()));
-            let payee =
-                if dice.percent(75) { dice.one_of(members) } else { dice.index(self.owners.len()) };
-            // A firm that is to join must own nothing yet.
-            let payee = if payee + 1 == world.firms.len() { members[0] } else { payee };
-            self.begin(coin, Some(payee).filter(|_| dice.percent(99)));
+        if self.coins.is_empty() {
+            return;
+        }
+        let (joiner, dice) = (world.firm_count() - 1, &mut world.dice);
+        let at = dice.index(self.coins.len());
+        let Coin { owner, taker, .. } = self.coins[at];
+        let other =
+            if dice.percent(75) { dice.one_of(members) } else { dice.index(self.owners.len()) };
+        // A firm that is to join must own nothing yet.
+        let other = if other == joiner { members[0] } else { other };
+        let deed = match (taker, dice.index(100)) {
+            (Some(taker), ..40) => Deed::EndOffer { by: dice.one_of(&[owner, taker]) },
+            (Some(_), _) => return,
+            (None, 0) => Deed::Withdraw,
+            (None, 1) => Deed::WithdrawInAList,
+            (None, ..15) if other != owner => Deed::OfferTo(other),
+            (None, _) => Deed::PayTo(other),
+        };
+        if book_for(owner, deed).is_none_or(|it| self.books.contains_key(&it)) {
+            let coin = self.coins.swap_remove(at);
+            self.begin(coin, deed);
         }
     }
 
-    pub fn begin(&mut self, coin: Coin, payee: Option<usize>) -> TransferId {
-        let output = Output::new(COIN, self.address(payee.unwrap_or(coin.owner)));
-        let output = Output { to_main_ledger: payee.is_none(), ..output };
-        let transfer = Body::new(vec![coin.entry], vec![output]).sign([&self.owners[coin.owner]]);
+    pub fn begin(&mut self, coin: Coin, deed: Deed) -> TransferId {
+        let money = Entry { asset: coin.asset, ..Entry::new(COIN, self.address(coin.owner)) };
+        let withdrawal =
+            |amount| Output { to_main_ledger: true, ..Entry { amount, ..money }.into() };
+        let price = Some(Price { asset: coin.asset, amount: COIN + 1 });
+        let offer = |taker| Offer { taker: self.address(taker), price, until: None };
+        let outputs = match deed {
+            Deed::PayTo(payee) => vec![Entry { address: self.address(payee), ..money }.into()],
+            Deed::Withdraw => vec![withdrawal(COIN)],
+            Deed::WithdrawInAList => [1, COIN - 1].map(withdrawal).into(),
+            Deed::OfferTo(it) => vec![Output { offer: Some(offer(it).into()), ..money.into() }],
+            Deed::EndOffer { .. } => vec![money.into()],
+        };
+        let offered = coin.taker.map(|it| Offered::new(coin.entry, money, offer(it)));
+        let book = book_for(coin.owner, deed);
+        let book = book.map(|it| (it, self.books.remove(&it).expect("it has no link under way")));
+        let transfer = match book {
+            None => Body::new(vec![coin.entry], outputs).sign([&self.owners[coin.owner]]),
+            Some((owner, last)) => {
+                // The note tells it from one that was rejected.
+                let (from, note) = (self.address(owner), encode(&self.transfers.len()));
+                let link = Link::new(from, from, note).taking(offered);
+                link.into_body(self.head, last, vec![coin.entry], outputs)
+                    .sign([&self.owners[owner]])
+            }
+        };
         let id = transfer.id();
         self.transfers.insert(id, transfer);
-        self.open.insert(id, Open { coin, payee, due_us: 0, pending_at: BTreeSet::new() });
+        self.open.insert(id, Open { coin, deed, book, due_us: 0, pending_at: BTreeSet::new() });
         id
+    }
+
+    /// One that no client sends.
+    #[cfg(test)]
+    pub fn payment(&self, coin: Coin, payee: usize) -> Transfer {
+        let money = Entry { asset: coin.asset, ..Entry::new(COIN, self.address(payee)) };
+        Body::new(vec![coin.entry], vec![money.into()]).sign([&self.owners[coin.owner]])
     }
 
     fn is_paid_out(&self, coin: Coin, manifest: &Manifest) -> bool {
@@ -97,9 +171,12 @@ impl Clients {
         paths: &mut Paths,
     ) -> Verdict {
         let now_us = world.now().mono_us;
-        for (firm, ticket, answer) in std::mem::take(&mut world.answers) {
-            let id = self.sent[ticket as usize];
-            world.trace(firm, format_args!("{id:?} is {answer:?}"));
+        for (node, ticket, answer) in std::mem::take(&mut world.answers) {
+            if ticket == UNHEARD {
+                continue;
+            }
+            let (firm, id) = (world.firm_of(node), self.sent[ticket as usize]);
+            world.trace(node, format_args!("{id:?} is {answer:?}"));
             if let Answer::Saved { snapshot } = answer {
                 let highest = self.answered_for.entry(firm).or_default();
                 *highest = snapshot.max(*highest);
@@ -119,21 +196,43 @@ impl Clients {
             let is_paid_out = self.is_paid_out(open.coin, manifest);
             match answer {
                 Answer::Saved { snapshot: made_in } => {
-                    let entry = EntryId::of_output(id, 0);
-                    self.coins.extend(open.payee.map(|owner| Coin { entry, owner, made_in }));
-                }
-                Answer::Rejected(Rejection::PayeeLeft) => {
-                    paths.reach("a payment to a firm that was paid out failed");
-                    self.coins.push(open.coin);
+                    let made = Coin { entry: EntryId::of_output(id, 0), made_in, ..open.coin };
+                    self.coins.extend(match open.deed {
+                        Deed::PayTo(owner) => Some(Coin { owner, ..made }),
+                        Deed::Withdraw | Deed::WithdrawInAList => None,
+                        Deed::OfferTo(taker) => Some(Coin { taker: Some(taker), ..made }),
+                        Deed::EndOffer { .. } => Some(Coin { taker: None, ..made }),
+                    });
+                    open.book.iter_mut().for_each(|it| it.1 = id);
                 }
                 Answer::Rejected(why) => {
-                    paths.reach_if(
-                        why == Rejection::OwnerLeft,
-                        "a pending transfer's coin was paid out",
-                    );
-                    let is_due =
-                        why == Rejection::Settled || (why == Rejection::OwnerLeft && is_paid_out);
+                    let mut gone = manifest.paid_out().map(|it| it.funds);
+                    let is_dead = open
+                        .book
+                        .is_some_and(|it| gone.any(|key| key == self.owners[it.0].public()));
+                    paths.reach(match (why, is_paid_out, open.coin.taker) {
+                        (Rejection::PayeeLeft, ..) => {
+                            "a payment to a firm that was paid out failed"
+                        }
+                        (Rejection::OwnerLeft, false, _) => {
+                            "a taker that was paid out could not link"
+                        }
+                        (Rejection::OwnerLeft, true, Some(_)) => {
+                            "a pending transfer's offer was paid out"
+                        }
+                        (Rejection::OwnerLeft, true, None) => {
+                            "a pending transfer's coin was paid out"
+                        }
+                        _ => "the head settled without a transfer",
+                    });
+                    let is_due = match why {
+                        Rejection::OwnerLeft => is_paid_out || is_dead,
+                        Rejection::PayeeLeft => !manifest.is_of_first_life(),
+                        _ => why == Rejection::Settled,
+                    };
                     require!(P4, is_due, "firm {firm} rejected {id:?}: {why}");
+                    self.coins
+                        .extend((why != Rejection::Settled && !is_paid_out).then_some(open.coin));
                 }
                 Answer::Refused(Refusal::Invalid(_))
                     if is_paid_out && open.pending_at.is_empty() => {}
@@ -143,8 +242,10 @@ impl Clients {
                         _ => open.due_us = now_us + BLOCK_US,
                     }
                     self.open.insert(id, open);
+                    continue;
                 }
             }
+            self.books.extend(open.book);
         }
         for (id, open) in self.open.iter_mut().filter(|it| it.1.due_us <= now_us) {
             let firm = world.dice.index(world.firms.len());

@@ -2,7 +2,7 @@
 
 use headwater_format::{Certificate, Operation, Phase};
 use headwater_head::{Event, Message};
-use headwater_ledger::{Erased, Rollback, testkit};
+use headwater_ledger::{Erased, Flood, Rollback, testkit};
 use headwater_store::FakeDisk;
 
 use super::Story;
@@ -10,19 +10,14 @@ use super::Story;
 impl Story {
     pub(super) fn suffer(&mut self, firms: &[usize]) {
         let firm = self.world.dice.one_of(firms);
-        match self.world.dice.index(7) {
+        let firm = self.world.any_node(firm);
+        match self.world.dice.index(8) {
+            7 => self.flood(),
             0 | 1 => self.roll_back(),
             2 => self.world.cut_links(firm),
             3 | 4 if self.may_lose_data => {
                 self.may_lose_data = false;
-                let backups = self.backups.iter().filter(|it| it.0 == firm);
-                let backup = self.world.dice.pick(backups.map(Some).chain([None])).flatten();
-                let is_older = backup.is_some_and(|it| it.1 < self.manifest.edition());
-                self.paths.reach_if(is_older, "a backup of an earlier life was put back");
-                self.paths.reach_if(backup.is_none(), "a disk was lost");
-                let disk =
-                    backup.map_or_else(|| FakeDisk::new(self.world.dice.any()), |it| it.2.copy());
-                self.restore(firm, disk);
+                self.lose_disk(firm);
             }
             // Then the power fails at some step of its next start.
             5 => {
@@ -40,6 +35,29 @@ impl Story {
         }
     }
 
+    /// It gets a backup, or an empty one.
+    pub(super) fn lose_disk(&mut self, firm: usize) {
+        let backups = self.backups.iter().filter(|it| it.0 == firm);
+        let backup = self.world.dice.pick(backups.map(Some).chain([None])).flatten();
+        let is_older = backup.is_some_and(|it| it.1 < self.manifest.edition());
+        self.paths.reach_if(is_older, "a backup of an earlier life was put back");
+        self.paths.reach_if(backup.is_none(), "a disk was lost");
+        let disk = backup.map_or_else(|| FakeDisk::new(self.world.dice.any()), |it| it.2.copy());
+        self.restore(firm, disk);
+    }
+
+    /// A dear one stops the window, and a cheap one holds up pages and lists.
+    fn flood(&mut self) {
+        let (dice, dispute_fee) = (&mut self.world.dice, self.manifest.terms.dispute_fee);
+        let fee = dice.one_of(&[2, dispute_fee - 1, dispute_fee + 1]);
+        self.paths.reach(if fee > dispute_fee {
+            "blocks were bought"
+        } else {
+            "a flood was outbid"
+        });
+        self.world.ledger.set_flood(Flood { fee, blocks: dice.within(1..=8) });
+    }
+
     pub(super) fn back_up(&mut self, firm: usize) {
         self.backups.push((firm, self.manifest.edition(), self.world.firms[firm].disk.copy()));
     }
@@ -48,13 +66,21 @@ impl Story {
         self.world.trace(firm, "gets another disk");
         self.world.lose_power(firm);
         self.world.firms[firm].disk = disk;
-        self.clients.on_data_lost(firm);
-        self.accepted.remove(&firm);
+        // A group has lost nothing.
+        if self.world.firms[firm].group.is_none() {
+            self.clients.on_data_lost(firm);
+            self.accepted.remove(&firm);
+        }
     }
 
     pub(super) fn roll_back(&mut self) {
-        let (ledger, dice) = (&mut self.world.ledger, &mut self.world.dice);
+        let (ledger, dice) = (&self.world.ledger, &mut self.world.dice);
         let depth = dice.within(0..=ledger.tip().height - ledger.last_final().height);
+        self.roll_back_by(depth);
+    }
+
+    pub(super) fn roll_back_by(&mut self, depth: u64) {
+        let (ledger, dice) = (&mut self.world.ledger, &mut self.world.dice);
         let rollback = Rollback::new(depth, dice.one_of(&[Erased::Drop, Erased::Requeue]));
         let erased = ledger.roll_back(&rollback).expect("the depth is within the open blocks");
         self.world.trace(0, format_args!("sees a rollback of {depth}"));
@@ -96,6 +122,7 @@ impl Story {
 
     /// Over any link, as a stayer could pass it on.
     pub(super) fn show_highest(&mut self, firm: usize) {
+        let Some(firm) = self.world.voice_of(firm) else { return };
         let process = self.world.firms[firm].process.as_ref();
         if let Some(&link) = process.and_then(|it| it.links.keys().next()) {
             let message = Message::Certificates(vec![self.highest().into()]);

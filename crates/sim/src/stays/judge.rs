@@ -1,13 +1,13 @@
 //! Checks all that was said and paid against the one chain of rounds that leads to the settlement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{
-    Address, Answer, Entry, EntryId, EventKind, HeaderRef, Operation, Round, TransferId,
+    Address, Answer, Asset, Entry, EntryId, EventKind, HeaderRef, Operation, Round, TransferId,
 };
-use headwater_ledger::testkit;
+use headwater_ledger::{DepositState, testkit};
 
-use super::{Story, refund_address};
+use super::{Story, depositor, refund_address};
 use crate::Verdict;
 
 impl Story {
@@ -44,9 +44,10 @@ impl Story {
             // What a stay has paid out stays among these, for the ledger has paid it all the same.
             for id in round.results.applied_ids().into_iter().map(|it| TransferId(it.0)) {
                 let body = &self.clients.transfers[&id].body;
-                require!(P2, owned.remove(&body.inputs[0]).is_some(), "{id:?} spent nothing");
-                let (amount, address) = (body.outputs[0].amount, body.outputs[0].address);
-                owned.insert(EntryId::of_output(id, 0), Entry::new(amount, address));
+                let coin = &body.money_inputs()[0];
+                require!(P2, owned.remove(coin).is_some(), "{id:?} spent nothing");
+                let made = body.outputs.iter().map(|it| it.head_entry().entry);
+                owned.extend((0..).map(|at| EntryId::of_output(id, at)).zip(made));
                 saved_in.insert(id, round.header.number);
             }
         }
@@ -55,29 +56,52 @@ impl Story {
             let said = Some(*answer).filter(|it| matches!(it, Answer::Saved { .. }));
             require!(P1, said == truth, "{id:?} was answered {answer:?}, and is {truth:?}");
         }
+        let chain = BTreeSet::from_iter(rounds.iter().map(|it| it.header.hash()));
         for (firm, shown) in &self.shown {
-            let is_true = self.manifest.deriving(shown.number).is_some()
-                || rounds.iter().any(|it| it.header.reference() == *shown);
+            // Undone rounds have the numbers of the derived ones, but were sealed.
+            let sealed =
+                self.world.rounds.get(&shown.hash).filter(|it| !it.inputs.parcels.is_empty());
+            let is_derived = self.manifest.deriving(shown.number).is_some() && sealed.is_none();
+            let is_true = is_derived || chain.contains(&shown.hash);
             require!(P1, is_true, "firm {firm} showed a snapshot {} that was undone", shown.number);
         }
-        let mut due = BTreeMap::<Address, u64>::new();
-        (0..self.clients.owners.len()).for_each(|it| _ = due.insert(self.clients.address(it), 0));
-        owned.values().for_each(|it| *due.entry(it.address).or_default() += it.amount);
-        unclaimed.retain(|id, _| self.world.ledger.deposit(id).is_some());
-        due.insert(refund_address(), unclaimed.values().sum());
-        self.paths.reach_if(!unclaimed.is_empty(), "a deposit was never credited");
-        let wrong = |it: &Self| {
-            let mut all =
-                due.iter().map(|(address, due)| (*address, *due, it.world.ledger.balance(address)));
-            all.find(|it| it.1 != it.2)
+        let mut due = BTreeMap::<(Address, Asset), u64>::new();
+        let mut owe = |it: Entry| *due.entry((it.address, it.asset)).or_default() += it.amount;
+        let (payer, refund) = (testkit::address(&depositor()), refund_address());
+        let owners = (0..self.clients.owners.len()).map(|it| self.clients.address(it));
+        for address in owners.chain([payer, refund]) {
+            self.manifest
+                .units()
+                .iter()
+                .for_each(|it| owe(Entry { amount: 0, address, asset: it.asset }));
+        }
+        owned.into_values().for_each(&mut owe);
+        // One that a rollback has erased never took its payer's money, or its fee. Each has change of 1.
+        let is_made = |id: &_| {
+            self.world.ledger.deposit(id).is_some_and(|it| it.state != DepositState::Dropped)
         };
+        for (id, &(asset, amount)) in &self.deposits {
+            owe(Entry::new(if is_made(id) { 1 } else { 2 }, payer));
+            if unclaimed.contains_key(id) {
+                owe(Entry { amount, address: if is_made(id) { refund } else { payer }, asset });
+            }
+        }
+        let mut erased = self.deposits.keys().filter(|it| !is_made(it)).peekable();
+        self.paths.reach_if(erased.peek().is_some(), "a rollback erased a deposit for good");
+        require!(P6, erased.all(|it| unclaimed.contains_key(it)), "an erased deposit was credited");
+        self.paths.reach_if(unclaimed.keys().any(is_made), "a deposit was never credited");
+        let wrong = |it: &Self| {
+            let has = |(address, asset): &(_, _)| it.world.ledger.balance_in(address, *asset);
+            due.iter().map(|(owner, due)| (*owner, *due, has(owner))).find(|it| it.1 != it.2)
+        };
+        let began = self.world.ledger.tip().height;
         let waited = self.run_until("everyone's money", |it| {
             for &deposit in unclaimed.keys() {
-                let (ledger, payer) = (&mut it.world.ledger, testkit::key("depositor", 0));
+                let (ledger, payer) = (&mut it.world.ledger, testkit::key("recoverer", 0));
                 let recover = testkit::funded(ledger, &payer, 1, Operation::Recover { deposit });
                 _ = ledger.offer(recover);
             }
-            wrong(it).is_none()
+            wrong(it).is_none() && it.world.ledger.tip().height > began
         });
         let wrong = wrong(self);
         require!(P2, wrong.is_none(), "an owner, what it is due, and what it has: {wrong:?}");

@@ -1,25 +1,28 @@
-//! A head of lone nodes that goes on without some members, for up to three stays.
+//! A head of lone nodes and groups that goes on without some members, for up to three stays.
 //!
 //! Firms vanish, fall silent with a certificate that nobody else has, or are left out while they run.
-//! Stayers lie, crash and lose their disks, the ledger rolls back, and amendments come in between.
+//! Stayers lie, crash and lose their disks, the ledger rolls back and is flooded, and amendments come in between.
 
 mod amending;
 mod clients;
 mod faults;
 mod judge;
+mod running;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::limits::{FINALITY_BLOCKS, MIN_WINDOW_BLOCKS};
-use headwater_format::{
-    Address, Certificate, Changing, Deposit, DepositId, Entry, EntryId, Hash, HeadOnLedger,
-    HeaderRef, Manifest, Operation, Phase, Stayers, Terms,
+use headwater_format::limits::{
+    FINALITY_BLOCKS, MAX_DEPOSIT_ENTRIES, MIN_WINDOW_BLOCKS, PAGE_OWNERS,
 };
-use headwater_head::{Event, Halt, Notice, Reply, Request, StayOrder, Ticket};
-use headwater_ledger::Config;
+use headwater_format::{
+    Address, Asset, Deposit, DepositId, Entry, EntryId, Hash, HeadOnLedger, HeaderRef, Manifest,
+    Operation, Phase, SecretKey, Stayers, Terms,
+};
+use headwater_head::{Event, Request, StayOrder, Ticket};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead, TestMember, address};
+use headwater_ledger::{Config, DepositState};
 use headwater_store::{FakeDisk, StoreConfig};
 
 use self::clients::{COIN, Clients, Coin};
@@ -32,7 +35,6 @@ use crate::{Outcome, Paths, Verdict};
 
 const OUTSIDE_OWNERS: u64 = 2;
 const COINS: usize = 12;
-const TICK_US: u64 = 10_000;
 /// For any one thing that a story waits for.
 const PATIENCE_BLOCKS: u64 = 200 + MIN_WINDOW_BLOCKS;
 /// A stay must succeed if all is well for so many blocks before the window ends.
@@ -43,6 +45,9 @@ pub fn simulate_stays(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let plan = Plan {
         firms: dice.one_of(&[2, 3, 3, 3, 4, 5]),
+        group_percent: dice.one_of(&[0, 0, 0, 30, 70]),
+        has_asset: dice.percent(50),
+        has_crowd: dice.percent(10),
         tower_percent: dice.one_of(&[0, 50, 100]),
         stall_limit_blocks: dice.one_of(&[60, 10_000, 10_000]),
         checkpoint_transfers: dice.one_of(&[1, 30, 100_000]),
@@ -54,12 +59,21 @@ pub fn simulate_stays(seed: u64) -> Outcome {
     Outcome { verdict, paths: story.paths, fingerprint: fingerprint.value() }
 }
 
+fn depositor() -> SecretKey {
+    testkit::key("depositor", 0)
+}
+
 fn refund_address() -> Address {
     address(&testkit::key("refunds", 0))
 }
 
 struct Plan {
     firms: usize,
+    group_percent: u64,
+    /// Besides the coin.
+    has_asset: bool,
+    /// So many outside owners that they take two pages.
+    has_crowd: bool,
     tower_percent: u64,
     stall_limit_blocks: u64,
     checkpoint_transfers: u64,
@@ -77,20 +91,28 @@ struct Story {
     has_called_joiner: bool,
     /// Nobody starts these firms again.
     away: BTreeSet<usize>,
+    /// Nor these nodes.
+    down: BTreeSet<usize>,
     is_paying: bool,
     /// Each operator gives its order until its node has accepted it.
     orders: BTreeMap<usize, StayOrder>,
     accepted: BTreeSet<usize>,
+    /// The requests that carry the present orders, with their firms.
+    ordering: BTreeMap<Ticket, usize>,
+    requests: Ticket,
+    has_crowd: bool,
     /// The headers that stayers have signed.
     votes: BTreeSet<Hash>,
     /// These nodes have asked to be started again.
     restarting: BTreeSet<usize>,
+    /// The firms that an amendment was to remove.
+    leavers: BTreeSet<usize>,
     /// Only one firm loses data between two snapshots that all have saved.
     may_lose_data: bool,
     /// Each with its firm and edition.
     backups: Vec<(usize, u32, FakeDisk)>,
     /// With their values.
-    deposits: BTreeMap<DepositId, u64>,
+    deposits: BTreeMap<DepositId, (Asset, u64)>,
     /// Snapshots that these firms have let their clients see.
     shown: Vec<(usize, HeaderRef)>,
 }
@@ -100,7 +122,9 @@ impl Story {
         let mut ledger = testkit::ledger(Config { block_ms: BLOCK_US / 1000, ..Config::default() });
         let Plan { stall_limit_blocks, checkpoint_transfers, history_bytes, .. } = plan;
         let terms = Terms { stall_limit_blocks, checkpoint_transfers, ..testkit::terms() };
-        let TestHead { manifest, mut members, .. } = TestHead::new(LEDGER_ID, 0, plan.firms, terms);
+        let head = TestHead::new(LEDGER_ID, 0, plan.firms, terms);
+        let TestHead { manifest, mut members, .. } =
+            if plan.has_asset { head.with_assets(&mut ledger, 1) } else { head };
         members.push(TestMember::new(plan.firms, 0));
         let mut firms = Vec::new();
         for (number, keys) in (0..).zip(&members) {
@@ -115,9 +139,16 @@ impl Story {
             firms.push(firm);
         }
         let outside = (0..OUTSIDE_OWNERS).map(|it| testkit::key("outside owner", it));
-        let clients =
-            Clients::new(members.iter().map(|it| it.funds.clone()).chain(outside).collect());
+        let clients = Clients::new(
+            manifest.head_id(),
+            members.iter().map(|it| it.funds.clone()).chain(outside).collect(),
+        );
         let mut world = World::new(ledger, firms, dice);
+        for firm in 0..members.len() {
+            if world.dice.percent(plan.group_percent) {
+                world.make_group(firm);
+            }
+        }
         world.store = StoreConfig { history_bytes, segment_bytes: history_bytes / 12 };
         let (paths, away, is_paying, orders, accepted, restarting) = <_>::default();
         let (may_lose_data, backups, deposits, shown, votes) = <_>::default();
@@ -131,10 +162,15 @@ impl Story {
             proposed: None,
             has_called_joiner: false,
             away,
+            down: BTreeSet::new(),
             is_paying,
             orders,
             accepted,
+            ordering: BTreeMap::new(),
+            requests: 0,
+            has_crowd: plan.has_crowd,
             restarting,
+            leavers: BTreeSet::new(),
             may_lose_data,
             backups,
             deposits,
@@ -146,6 +182,9 @@ impl Story {
     fn live(&mut self) -> Verdict {
         self.open()?;
         for _ in 0..self.world.dice.one_of(&[1, 1, 2, 3]) {
+            if self.world.dice.percent(30) {
+                self.world.pays_no_lists.extend(0..self.world.firm_count());
+            }
             self.pay_for_a_while()?;
             match self.world.dice.index(6) {
                 0 => self.amend()?,
@@ -168,37 +207,52 @@ impl Story {
         self.run_until("the head to open", |it| {
             it.world.ledger.head(it.manifest.life()).is_some()
         })?;
+        let crowd = (0..if self.has_crowd { PAGE_OWNERS as u64 } else { 0 })
+            .map(|it| Entry::new(COIN, address(&testkit::key("crowd", it))));
+        for some in Vec::from_iter(crowd).chunks(MAX_DEPOSIT_ENTRIES) {
+            self.deposit_entries(some.into());
+        }
         self.fund()
     }
 
-    fn deposit(&mut self, owners: &[usize]) -> DepositId {
-        let entries = owners.iter().map(|&it| Entry::new(COIN, self.clients.address(it))).collect();
+    fn deposit(&mut self, owners: &[usize], asset: Asset) -> DepositId {
+        let entry = |&it: &usize| Entry { amount: COIN, address: self.clients.address(it), asset };
+        self.deposit_entries(owners.iter().map(entry).collect())
+    }
+
+    fn deposit_entries(&mut self, entries: Vec<Entry>) -> DepositId {
         let (head, ledger) = (self.manifest.life(), &mut self.world.ledger);
-        let deposit = Deposit {
-            head,
-            entries,
-            refund: refund_address(),
-            deadline: ledger.tip().height + PATIENCE_BLOCKS,
-        };
-        let transfer =
-            testkit::funded(ledger, &testkit::key("depositor", 0), 1, Operation::Deposit(deposit));
+        let deadline = ledger.tip().height + PATIENCE_BLOCKS;
+        let value = (entries[0].asset, COIN * entries.len() as u64);
+        let deposit = Deposit { head, entries, refund: refund_address(), deadline };
+        let transfer = testkit::funded(ledger, &depositor(), 1, Operation::Deposit(deposit));
         let id = transfer.id();
         ledger.offer(transfer).expect("the deposit is sound");
-        self.deposits.insert(id, COIN * owners.len() as u64);
+        self.deposits.insert(id, value);
         id
     }
 
-    /// Gives the members and the outside owners new coins.
+    /// Gives the members and the outside owners new coins, in each asset.
     fn fund(&mut self) -> Verdict {
         let all =
-            self.members.iter().copied().chain(self.world.firms.len()..self.clients.owners.len());
-        let (owners, had) =
-            (Vec::from_iter(all.cycle().take(COINS)), self.highest().header.deposits.count);
-        let id = self.deposit(&owners);
-        self.run_until("a deposit", |it| it.highest().header.deposits.count > had)?;
+            self.members.iter().copied().chain(self.world.firm_count()..self.clients.owners.len());
+        let owners = Vec::from_iter(all.cycle().take(COINS));
+        let units = self.manifest.units();
+        let made =
+            Vec::from_iter(units.iter().map(|it| (self.deposit(&owners, it.asset), it.asset)));
+        self.run_until("the deposits", |it| {
+            let credited = it.highest().header.deposits.count;
+            made.iter().all(|(id, _)| {
+                let state = it.world.ledger.deposit(id).map(|it| it.state);
+                matches!(state, Some(DepositState::Absorbed { number }) if number < credited)
+            })
+        })?;
         let made_in = self.highest().number();
-        let coin = |(at, owner)| Coin { entry: EntryId::of_deposit(id, at), owner, made_in };
-        self.clients.coins.extend(owners.into_iter().enumerate().map(coin));
+        for (id, asset) in made {
+            let entry = |at| EntryId::of_deposit(id, at);
+            let coin = |(at, &owner)| Coin { entry: entry(at), owner, made_in, asset, taker: None };
+            self.clients.coins.extend(owners.iter().enumerate().map(coin));
+        }
         Ok(())
     }
 
@@ -208,7 +262,8 @@ impl Story {
             let pause_us = self.world.dice.up_to(10 * BLOCK_US);
             self.run_us(pause_us)?;
             let firm = self.world.dice.one_of(&self.members);
-            self.back_up(firm);
+            let node = self.world.any_node(firm);
+            self.back_up(node);
         }
         self.may_lose_data = true;
         Ok(())
@@ -241,19 +296,26 @@ impl Story {
     fn order_for(&self, firm: usize, stayers: &[usize]) -> StayOrder {
         let places = (0..).zip(&self.members).filter(|it| stayers.contains(it.1));
         let stayers = Stayers(places.map(|it| it.0).collect());
-        let consent = stayers.consent(&self.manifest, &self.world.firms[firm].keys.funds);
-        StayOrder { manifest: self.manifest.hash(), stayers, consent }
+        StayOrder::new(&self.manifest, stayers, &self.world.firms[firm].keys.funds)
     }
 
     fn order(&mut self, stayers: &[usize]) {
         self.orders = stayers.iter().map(|&it| (it, self.order_for(it, stayers))).collect();
-        self.accepted.clear();
+        (self.accepted, self.ordering) = Default::default();
+    }
+
+    /// Nobody waits for its reply.
+    fn request(&mut self, node: usize, request: Request) -> Ticket {
+        self.requests += 1;
+        let ticket = FIRST_ORDER + self.requests;
+        self.world.tell(node, Event::Request { ticket, request });
+        ticket
     }
 
     fn vanish(&mut self, firm: usize) {
         self.world.trace(firm, "vanishes");
         self.away.insert(firm);
-        self.world.lose_power(firm);
+        self.world.nodes_of(firm).into_iter().for_each(|it| self.world.lose_power(it));
         self.world.dumb.remove(&firm);
     }
 
@@ -267,7 +329,8 @@ impl Story {
         self.paths.reach_if(gone.is_empty(), "all were to stay");
         if !is_amending && self.world.dice.percent(40) {
             let owner = self.world.dice.one_of(&self.members);
-            self.deposit(&[owner]);
+            let asset = Asset(self.world.dice.index(self.manifest.units().len()) as u32);
+            self.deposit(&[owner], asset);
             let pause_us = self.world.dice.within(0..=3 * FINALITY_BLOCKS * BLOCK_US);
             self.run_us(pause_us)?;
         }
@@ -282,7 +345,10 @@ impl Story {
             self.close_stale(liar);
         } else if !lost.is_empty() && self.manifest.terms.stall_limit_blocks < PATIENCE_BLOCKS {
             self.clients.begin_any(&stayers, &mut self.world);
-            self.run_until("the stall to close the head", |it| it.blocks_left().is_some())?;
+            // The coins may have run out, and an idle head does not close.
+            self.run_until("the stall to close the head", |it| {
+                it.blocks_left().is_some() || it.clients.open().next().is_none()
+            })?;
         }
         self.order(&stayers);
         self.world.pays_no_pages = self.world.dice.percent(30);
@@ -296,11 +362,13 @@ impl Story {
             self.paths.reach("a stayer never signed");
             (_, must_stay) = (self.orders.remove(&dice.one_of(&stayers)), false);
         }
+        let mut erases_after = dice.percent(25).then(|| dice.within(0..=FINALITY_BLOCKS - 2));
         let (life, mut overdue) = (self.manifest.life(), 0);
         for block in 0..4 * PATIENCE_BLOCKS {
             // With a joiner, they may be too few.
             if is_amending && block > PATIENCE_BLOCKS && self.manifest.life() == life {
-                self.close_stale(liar);
+                // The liar may have left meanwhile.
+                self.close_stale(if self.members.contains(&liar) { liar } else { self.members[0] });
             }
             let has_stayed = self.manifest.life() != life;
             if has_stayed || self.is_settled() {
@@ -315,11 +383,24 @@ impl Story {
                 );
                 require!(P5, is_harsh || overdue <= 1, "the settlement was {overdue} blocks late");
                 self.paths.reach(if has_stayed { "a stay was final" } else { "a stay failed" });
+                let has_lists = has_stayed && !self.on_ledger().lists.is_empty();
+                self.paths.reach_if(has_lists, "a list of withdrawals waited through a stay");
                 self.world.pays_no_pages &= has_stayed;
+                self.world.pays_no_lists.clear();
                 return Ok(has_stayed);
             }
             let (left, has_ended) = (self.blocks_left(), self.has_ended());
             overdue += u64::from(left == Some(0) && !has_ended);
+            let lives = self.world.ledger.lives(life);
+            if let Some(ended) = lives.as_ref().and_then(|it| it.ending_of(life))
+                && let depth = self.world.ledger.tip().height + 1 - ended.height
+                && erases_after.take_if(|it| depth == *it + 1 && !is_harsh).is_some()
+            {
+                // Guards must have seen it, and it must then land again.
+                self.run_us(BLOCK_US / 2)?;
+                self.roll_back_by(self.world.ledger.tip().height + 1 - ended.height);
+                overdue = 0;
+            }
             if left == Some(contest_at)
                 && self.offer_as(liar, Operation::Contest { certificate: self.highest() })
             {
@@ -356,8 +437,34 @@ impl Story {
         if let Some(firm) = self.away.first().copied().filter(|_| self.world.dice.percent(50)) {
             self.paths.reach("a lost firm came back");
             self.away.remove(&firm);
+            if self.world.firms[firm].group.is_none() && self.world.dice.percent(50) {
+                self.paths.reach("a lost firm came back with an old or empty disk");
+                self.lose_disk(firm);
+                self.save_again()?;
+                return self.await_payout(firm);
+            }
         }
         self.save_again()
+    }
+
+    /// It has the state on which a stay paid it out, and has been given nothing later.
+    fn await_payout(&mut self, firm: usize) -> Verdict {
+        let has_paid = |it: &(&Manifest, _)| {
+            self.is_in(firm, self.manifest.at(it.0.edition() - 1)) && !self.is_in(firm, it.0)
+        };
+        let Some(last) = self.manifest.stays().find(has_paid).map(|it| it.1.after.number) else {
+            return Ok(());
+        };
+        // A stayer answers its calls with the head key that it had then.
+        let then = self.manifest.stays().find(has_paid).expect("it was found").0;
+        if self.manifest.members.iter().any(|it| then.members.contains(it)) {
+            self.run_until("a lost firm's last state", |it| {
+                it.world.firms[firm].process.as_ref().is_some_and(|it| it.saved == last)
+            })?;
+        }
+        let given = self.world.given_in_calls.get(&firm).copied().unwrap_or(0);
+        require!(P1, given <= last, "firm {firm} was given snapshot {given} of a later life");
+        Ok(())
     }
 
     fn save_again(&mut self) -> Verdict {
@@ -372,17 +479,21 @@ impl Story {
         self.is_paying = false;
         self.run_until("the last answers", |it| it.clients.open().next().is_none())?;
         self.world.pays_no_pages &= self.world.dice.percent(30);
-        members.into_iter().try_for_each(|it| self.check_history(it))
+        members
+            .into_iter()
+            .flat_map(|it| self.world.nodes_of(it))
+            .try_for_each(|it| self.check_history(it))
     }
 
     /// The others close with a stale certificate, and only one guard works: a node's, or its watchtower's.
     fn betray(&mut self) -> Verdict {
         let honest = self.world.dice.one_of(&self.members);
         let liar = *self.members.iter().find(|&&it| it != honest).expect("two or more stay");
-        let leaves_it_to_tower =
-            self.world.firms[honest].tower.is_some() && self.world.dice.percent(60);
+        // A group's may be a moment behind.
+        let Firm { tower, group, .. } = &self.world.firms[honest];
+        let leaves_it_to_tower = tower.is_some() && group.is_none() && self.world.dice.percent(60);
         self.paths.reach_if(leaves_it_to_tower, "a watchtower alone guarded a later life");
-        for firm in 0..self.world.firms.len() {
+        for firm in 0..self.world.firm_count() {
             if firm != honest || leaves_it_to_tower {
                 self.vanish(firm);
             }
@@ -400,164 +511,11 @@ impl Story {
     }
 
     fn end(&mut self) -> Verdict {
-        let (firm, request) = (self.world.dice.one_of(&self.members), Request::Close);
-        self.world.tell(firm, Event::Request { ticket: u64::MAX, request });
+        let firm = self.world.dice.one_of(&self.members);
+        let node = self.world.any_node(firm);
+        self.request(node, Request::Close);
         self.world.pays_no_pages = false;
         self.run_until("the settlement", |it| it.is_settled())?;
         self.judge()
-    }
-
-    fn tick(&mut self) -> Verdict {
-        if self.is_paying && self.world.dice.percent(20) {
-            self.clients.begin_any(&self.members, &mut self.world);
-        }
-        let firm = self.world.dice.index(self.world.firms.len());
-        if firm != self.joiner() || self.has_called_joiner {
-            self.tend(firm);
-        }
-        if self.world.dice.percent(10) {
-            self.approve(firm);
-        }
-        self.world.run_us(TICK_US);
-        self.check_votes()?;
-        self.follow_turn();
-        self.follow_ledger()?;
-        self.hear_nodes()?;
-        self.clients.run((&self.manifest, &self.members), &mut self.world, &mut self.paths)
-    }
-
-    /// As its operator and its shell do.
-    fn tend(&mut self, firm: usize) {
-        let world = &mut self.world;
-        if self.restarting.remove(&firm) {
-            world.stop(firm);
-        }
-        if world.firms[firm].process.is_none()
-            && !self.away.contains(&firm)
-            && world.dice.percent(30)
-        {
-            world.start(firm);
-        }
-        if let Some(order) = self.orders.get(&firm).filter(|_| !self.accepted.contains(&firm)) {
-            let least_snapshot = Some(self.clients.answered_for.get(&firm).copied().unwrap_or(0));
-            let request = Request::Stay { order: order.clone().into(), least_snapshot };
-            world.tell(firm, Event::Request { ticket: FIRST_ORDER + firm as Ticket, request });
-        }
-        if world.dice.percent(20) {
-            world.keep_history(firm);
-        }
-        if let Some(process) = &world.firms[firm].process
-            && let Ok(header) = process.db.saved_header(process.saved)
-            && process.saved > 0
-            && !self.shown.iter().rev().take(20).any(|it| *it == (firm, header.reference()))
-        {
-            self.shown.push((firm, header.reference()));
-        }
-    }
-
-    fn check_votes(&mut self) -> Verdict {
-        for (firm, vote) in std::mem::take(&mut self.world.stay_votes) {
-            // A node that is behind may still send its vote on a stay before.
-            if !self.votes.insert(vote.first) {
-                continue;
-            }
-            let last_final = self.world.ledger.last_final().height;
-            let is_final = match self.on_ledger().phase {
-                Phase::Closed { height, .. } => height <= last_final,
-                phase => phase != Phase::Open,
-            };
-            require!(P1, is_final, "firm {firm} signed a stay before the close was final");
-        }
-        Ok(())
-    }
-
-    fn follow_ledger(&mut self) -> Verdict {
-        let Some(lives) = self.world.ledger.lives(self.manifest.life()) else { return Ok(()) };
-        let ended = lives.ending_of(self.manifest.life());
-        let Some(ended) = ended.filter(|it| it.height <= self.world.ledger.last_final().height)
-        else {
-            return Ok(());
-        };
-        let saved = self.clients.answered_for.values().max();
-        require!(
-            P1,
-            saved <= Some(&ended.last.number),
-            "the head went on from {}, and had saved {saved:?}",
-            ended.last.number
-        );
-        let is_undone = |it: &Certificate| {
-            it.number() > ended.last.number && it.header.edition() == ended.last.edition()
-        };
-        self.paths.reach_if(is_undone(&self.highest()), "a stay undid a certified round");
-        let next = lives.manifest_after(ended);
-        self.paths.reach_if(next.stays().count() > 1, "a second stay was final");
-        self.paths.reach_if(
-            next.beginning().is_some_and(|it| it.refunds > 0),
-            "a stay refunded a deposit",
-        );
-        self.paths.reach(match ended.last.changing() {
-            Some(Changing::Retiring) => "a stay came while old keys were retiring",
-            Some(_) => "a stay cut an amendment short",
-            None => "a stay came with no amendment under way",
-        });
-        let joiner = self.joiner();
-        if self.has_called_joiner && !next.includes(&self.world.firms[joiner].manifest) {
-            self.vanish(joiner);
-        }
-        self.take_manifest(next);
-        self.order(&[]);
-        Ok(())
-    }
-
-    fn hear_nodes(&mut self) -> Verdict {
-        for (ticket, reply) in self.world.replies.split_off(&FIRST_ORDER) {
-            let firm = (ticket - FIRST_ORDER) as usize;
-            self.accepted.extend(
-                (reply == Reply::Accepted && self.orders.contains_key(&firm)).then_some(firm),
-            );
-        }
-        for (firm, notice) in std::mem::take(&mut self.world.notices) {
-            match notice {
-                Notice::NextLife { first } => {
-                    let begun = self.manifest.stays().find(|it| it.1.first_signed() == first);
-                    let is_in = begun.is_some_and(|it| {
-                        self.is_in(firm, it.0) || self.world.firms[firm].manifest.includes(it.0)
-                    });
-                    require!(
-                        P1,
-                        is_in,
-                        "firm {firm} went on in a life that is not its own for good"
-                    );
-                    self.restarting.insert(firm);
-                }
-                Notice::Halted(Halt::NextLife) => {}
-                Notice::Halted(_) | Notice::CannotLoad(_) => {
-                    broken!(Progress, "firm {firm} says: {notice}")
-                }
-                Notice::ProtocolBroken { .. }
-                | Notice::FalseReply { .. }
-                | Notice::FalseTowerReply
-                | Notice::HistoryDisputed { .. } => {
-                    broken!(Blame, "firm {firm} says: {notice}")
-                }
-                Notice::FetchingCheckpoint { .. } => self.paths.reach("checkpoint fetched"),
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn run_us(&mut self, duration_us: u64) -> Verdict {
-        (0..duration_us / TICK_US).try_for_each(|_| self.tick())
-    }
-
-    fn run_until(&mut self, what: &str, mut is_done: impl FnMut(&mut Self) -> bool) -> Verdict {
-        for _ in 0..2 * PATIENCE_BLOCKS {
-            if is_done(self) {
-                return Ok(());
-            }
-            self.run_us(BLOCK_US / 2)?;
-        }
-        broken!(Progress, "waited in vain for {what}, under edition {}", self.manifest.edition())
     }
 }

@@ -68,6 +68,7 @@ impl World {
             senders: Vec::new(),
             arrived_ms: Some(self.wall_ms()),
             only_asks: false,
+            is_lone: IdHash::of(id).0[0].is_multiple_of(2),
         }
     }
 

@@ -124,7 +124,10 @@ impl World {
                 }
                 true
             }
-            reply => matches!(reply, Some(Err(Refusal::Conflict(_) | Refusal::Settled))),
+            reply => matches!(
+                reply,
+                Some(Err(Refusal::Conflict(_) | Refusal::Settled | Refusal::Rivals { .. }))
+            ),
         })
     }
 

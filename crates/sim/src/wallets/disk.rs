@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
-use headwater_book::{Ending, Rows, Task, order_log};
+use headwater_book::{Durable, Ending, Rows, Task, Written, order_log};
 
 use super::gaps::Gaps;
 use crate::dice::Dice;
@@ -19,6 +19,8 @@ pub struct Disk {
     synced: Table,
     unsynced: Vec<Table>,
     pub orders: Vec<u8>,
+    /// When the head before settled. It has a file of its own, which outlasts damage to the rows.
+    pub earlier_settled_ms: Option<u64>,
     /// What the checks remember of this journal: the ids that it has taken, and those it has called final.
     pub taken: BTreeSet<String>,
     pub ended: BTreeSet<String>,
@@ -40,6 +42,10 @@ pub struct Disk {
 }
 
 impl Disk {
+    pub fn with_seal(seal: Option<Option<u128>>) -> Self {
+        Self { seal, ..Self::default() }
+    }
+
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let kept = dice.index(self.unsynced.len() + 1);
         if kept < self.unsynced.len() {
@@ -85,22 +91,7 @@ impl SharedDisk {
         Self(Rc::new(disk.into()))
     }
 
-    pub fn copy(&self) -> Disk {
-        self.0.borrow().clone()
-    }
-}
-
-impl Rows for SharedDisk {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.borrow().rows.get(key).cloned())
-    }
-
-    fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
-        self.0.borrow().rows.range(first.to_vec()..).all(|(key, value)| visit(key, value));
-        Ok(())
-    }
-
-    fn write(&mut self, rows: Table, is_durable: bool) -> io::Result<()> {
+    pub fn store(&self, rows: Table, is_durable: bool) -> io::Result<()> {
         let disk = &mut *self.0.borrow_mut();
         let failure = disk.failure.take_if(|it| it.0 == 0);
         disk.failure.iter_mut().for_each(|it| it.0 -= 1);
@@ -117,5 +108,28 @@ impl Rows for SharedDisk {
             disk.synced.extend(disk.unsynced.drain(..).flatten());
         }
         Ok(())
+    }
+
+    pub fn copy(&self) -> Disk {
+        self.0.borrow().clone()
+    }
+}
+
+impl Rows for SharedDisk {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.borrow().rows.get(key).cloned())
+    }
+
+    fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+        self.0.borrow().rows.range(first.to_vec()..).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn write(&mut self, rows: Written, durable: Durable) -> io::Result<()> {
+        let rows = Table::from_iter(rows.into_iter().map(|(key, value)| (key.to_vec(), value)));
+        // Every other one that is to be durable soon still is not when the power goes.
+        let is_in_time = durable == Durable::Soon && self.0.borrow().writes.is_multiple_of(2);
+        let is_durable = durable == Durable::Now || is_in_time;
+        self.store(rows, is_durable)
     }
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use headwater_book::*;
+use headwater_format::{Link, TransferId};
 
 use super::head::Head;
+use super::thief::is_planting_over;
 use super::world::{Wallet, World, outsider, owner};
 
 /// How far past memos that are gone a command may doubt an id.
@@ -69,9 +71,19 @@ impl World {
             || self.lacks(wallet, time_ms)
     }
 
+    /// Whether two pasts give the id different endings, and look the same to this wallet. It must name
+    /// the firm's payment among `named`.
+    pub fn may_have_rivals(&self, wallet: usize, request: &Request, named: &[TransferId]) -> bool {
+        let (id, is_paid) = (&request.id, self.invoices.all[&request.id].paid.is_some());
+        let is_ordered = is_paid && request.action.order().is_some();
+        (self.may_take_memo_for_timely(wallet, id) && !is_ordered)
+            || self.may_take_books_for_strangers(wallet, id)
+            || (!(is_paid && named.is_empty()) && self.may_take_ending_for_firms(wallet, id))
+    }
+
     /// A thief has written a memo for the id at a former address, and one of the two endings is a payment.
     /// Whether the wallet was denied the sweep that alone shows which counts. A gap in links hides none.
-    pub fn may_take_memo_for_timely(&self, wallet: usize, id: &str) -> bool {
+    fn may_take_memo_for_timely(&self, wallet: usize, id: &str) -> bool {
         let Some(time_ms) = self.invoices.all[id].forged_after_ms else { return false };
         let Gaps { memos_ms, ref unread, .. } = self.wallets[wallet].disk.0.borrow().gaps;
         let has_unread = unread.iter().any(|it| matches!(it, Source::Memos(_)));
@@ -80,7 +92,7 @@ impl World {
 
     /// A thief has paid the id in one book, after it had ended unpaid in another. Whether two honest
     /// wallets could have written all that this one was shown of those books, as it was denied the rest.
-    pub fn may_take_books_for_strangers(&self, wallet: usize, id: &str) -> bool {
+    fn may_take_books_for_strangers(&self, wallet: usize, id: &str) -> bool {
         let (invoice, key) = (&self.invoices.all[id], IdHash::of(id));
         let denied_ms = self.wallets[wallet].disk.0.borrow().gaps.links_ms;
         let stolen = [&invoice.loot[..], &invoice.copies].concat();
@@ -115,7 +127,10 @@ impl World {
                     }
                     _ => false,
                 };
-                before.clone().any(|it| is_denied(it.2) && adopted(it.2).is_some())
+                // Any link of the new book that was denied could have been its first adoption.
+                before
+                    .clone()
+                    .any(|it| is_denied(it.2) && (adopted(it.2).is_some() || it.0 == *new))
                     && !before.clone().any(|it| !is_denied(it.2) && is_tie(it.0, it.2))
             })?;
             Some(())
@@ -123,34 +138,62 @@ impl World {
         self.heads().any(|head| in_head(head).is_some())
     }
 
-    /// The id has a payment at an account that this wallet's file lacks, and then an unpaid link, and only
-    /// then does a book adopt that account. Either ending could be the firm's, and the other a thief's.
-    pub fn may_take_payment_for_firms(&self, wallet: usize, id: &str) -> bool {
+    /// The id has ended at an account that this wallet's file lacks, and then in a link, and only then
+    /// does a book adopt that account. Either ending could be the firm's, and the other a thief's.
+    fn may_take_ending_for_firms(&self, wallet: usize, id: &str) -> bool {
         let (Wallet { signers, disowned, .. }, key) = (&self.wallets[wallet], IdHash::of(id));
         let links = self.heads().enumerate().flat_map(|(age, head)| {
             let all =
                 head.links.iter().flat_map(|(book, all)| all.iter().map(move |it| (*book, it)));
             all.filter(|it| !disowned.contains(&it.1.0)).filter_map(move |(account, (_, link))| {
-                let note = Note::read(&link.body.link()?.note)?;
-                Some((Scope { head: head.id, account }, (age, link.snapshot), note))
+                let (at, link) = ((age, link.snapshot), link.body.link()?);
+                Some((Scope { head: head.id, account }, at, Note::read(&link.note)?, link))
             })
         });
         let links = Vec::from_iter(links);
         let planter = outsider("planter");
-        let planted = links.iter().filter(|it| it.0.account == planter && it.2 == Note::Paid(key));
-        let own = self.invoices.all[id].paid.as_ref().and_then(|it| {
-            let age = self.heads().position(|head| head.id == it.head)?;
-            Some((Scope { head: it.head, account: it.order.from.account() }, (age, it.snapshot)))
+        let ends_it = |it: &Link| match Note::read(&it.note) {
+            Some(Note::Paid(its) | Note::Unpaid(its, _)) => its == key,
+            _ => Note::listed(&it.note).is_some_and(|all| all.contains(&key)),
+        };
+        let denied_ms = self.wallets[wallet].disk.0.borrow().gaps.links_ms;
+        // A thief's book must look like one that a wallet has begun, and that its owner has closed.
+        // A service that lists its book knows the firm's owner, unless a note calls that book a former one.
+        let book = self.wallets[wallet].engine.as_ref().and_then(|it| it.summary().book);
+        let is_narrow = self.wallets[wallet].is_command
+            || signers.iter().all(|it| Some(it.address) != book)
+            || links.iter().any(
+                |it| matches!(it.2, Note::Memos { of, heir: Some(_), .. } if of.account == planter),
+            );
+        let passes = |of: Scope, at: (usize, u64)| {
+            let head = self.heads().nth(at.0).expect("it has the link");
+            let mut earlier = head.links[&of.account].iter().filter(|it| it.1.snapshot < at.1);
+            let may_begin = |it: &SavedLink| {
+                let note = it.body.link().and_then(|it| Note::read(&it.note));
+                matches!(note, Some(Note::Memos { .. })) || Some(it.time_ms) <= denied_ms
+            };
+            is_narrow
+                && earlier.any(|it| may_begin(&it.1))
+                && (is_planting_over(head) || of.head != self.head.id)
+        };
+        let endings = Vec::from_iter(links.iter().filter(|it| ends_it(it.3)));
+        let linked = endings.iter().filter(|it| it.0.account != planter || passes(it.0, it.1));
+        let invoice = &self.invoices.all[id];
+        let paid = invoice.paid.as_ref().map(|it| (it.head, it.order.from.account(), it.snapshot));
+        let own = paid.or(invoice.cancelled_at).and_then(|(head, account, snapshot)| {
+            let age = self.heads().position(|it| it.id == head)?;
+            Some((Scope { head, account }, (age, snapshot)))
         });
-        let own = own.filter(|it| signers.iter().all(|own| own.address != it.0.account));
-        let adoptions = |payer: Scope| {
-            let is_it = move |note| matches!(note, Note::Book { of, .. } | Note::Memos { of, .. } if of == payer);
+        let adoptions = |source: Scope| {
+            let is_it = move |note| matches!(note, Note::Book { of, .. } | Note::Memos { of, .. } if of == source);
             links.iter().filter(move |it| is_it(it.2))
         };
-        let unpaid = links.iter().filter(|it| matches!(it.2, Note::Unpaid(its, _) if its == key));
-        planted.map(|it| (it.0, it.1)).chain(own).any(|(payer, paid)| {
-            let Some(adopted) = adoptions(payer).map(|it| it.1).filter(|it| *it > paid).min()
-            else {
+        let firsts = linked.map(|it| (it.0, it.1)).chain(own);
+        let mut unlisted =
+            firsts.filter(|it| signers.iter().all(|own| own.address != it.0.account));
+        unlisted.any(|(source, first)| {
+            let by_others = adoptions(source).filter(|it| it.0 != source);
+            let Some(adopted) = by_others.map(|it| it.1).filter(|it| *it > first).min() else {
                 return false;
             };
             // What is among a book's first adoptions comes before all its links. Those end with its
@@ -158,14 +201,17 @@ impl World {
             let was_begun = |book: Scope| {
                 let has_memos = |of: Scope| adoptions(book).any(|it| it.0 == of);
                 let mut earlier = links.iter().filter(|it| it.0 == book && it.1 < adopted);
-                book.account == planter
-                    || earlier.any(|it| match it.2 {
-                        Note::Memos { of, .. } => of == book,
-                        Note::Book { of, .. } => has_memos(of),
-                        _ => false,
-                    })
+                earlier.any(|it| match it.2 {
+                    Note::Memos { of, .. } => of == book,
+                    Note::Book { of, .. } => has_memos(of),
+                    _ => false,
+                })
             };
-            unpaid.clone().any(|&(book, at, _)| paid < at && at < adopted && was_begun(book))
+            let was_in_time = |book: Scope| match book.account == planter {
+                true => adoptions(book).any(|it| it.1 < adopted && was_begun(it.0)),
+                false => was_begun(book),
+            };
+            endings.iter().any(|&&(book, at, ..)| first < at && at < adopted && was_in_time(book))
         })
     }
 

@@ -32,6 +32,7 @@ pub struct Applied {
 
 pub struct Head {
     pub id: HeadId,
+    pub manifest: Manifest,
     pub max_entries: u64,
     state: State,
     /// The highest time up to each snapshot, from 0 on.
@@ -55,6 +56,8 @@ pub struct Head {
     pub links_from: Option<u64>,
     pub settled: Option<u64>,
     pub settled_ms: Option<u64>,
+    /// Wallets see a settlement that is not yet final.
+    pub is_settling: bool,
     /// The main ledger's, and what happened there since the last round.
     pub height: u64,
     events: Vec<EventKind>,
@@ -74,10 +77,13 @@ impl Head {
             hash_of("simulated nonce", &(number as u64)),
             Terms { max_entries, ..Terms::default() },
         );
-        let manifest = Manifest { nonce, terms, ..FIRST.with(Clone::clone) };
+        Self::under(Manifest { nonce, terms, ..FIRST.with(Clone::clone) }, is_upgraded)
+    }
+
+    pub fn under(manifest: Manifest, is_upgraded: bool) -> Self {
         Self {
             id: manifest.head_id(),
-            max_entries,
+            max_entries: manifest.terms.max_entries,
             state: State::new(&manifest, 0),
             times_ms: vec![0],
             rounds: vec![round_of(Header::first(&manifest), Vec::new())],
@@ -93,12 +99,14 @@ impl Head {
             links_from: None,
             settled: None,
             settled_ms: None,
+            is_settling: false,
             height: 0,
             events: Vec::new(),
             deposits: 0,
             paid_out: 0,
             unpaid_list: None,
             payouts: BTreeMap::new(),
+            manifest,
         }
     }
 
@@ -119,6 +127,23 @@ impl Head {
             (self.deposits, TransferId(hash_of("simulated deposit", &(self.id, self.deposits)).0));
         self.deposits += 1;
         self.events.push(EventKind::Absorbed { number, id, entries: vec![entry] });
+    }
+
+    /// The members at these places are left out. The ledger must have no deposit that the head lacks.
+    pub fn stay(&mut self, gone: &[usize]) {
+        let (header, manifest) = (self.header(), &self.manifest);
+        let balance =
+            &header.all_totals().map(|it| (it.asset, it.deposited - it.withdrawn)).collect();
+        let closed =
+            Closed { manifest, header, has_announced: false, absorbed: self.deposits, balance };
+        let next = closed.next_manifest(&Stayers::without(manifest, gone)).expect("most stay");
+        self.manifest = next.after(manifest);
+        self.state.learn(&self.manifest.clone().into());
+        while let Some(round) = self.state.derive() {
+            self.times_ms.push(self.time_ms(round.header.number - 1));
+            self.rounds.push(with_ids(AppliedRound::new(&round, None)));
+        }
+        self.pay_out();
     }
 
     pub fn pay_out(&mut self) {
@@ -160,7 +185,7 @@ impl Head {
         if !self.events.is_empty() {
             self.height = self.height.max(self.header().ledger_height + 1);
         }
-        let (number, height) = (self.saved() + 1, self.height);
+        let (number, height, lanes) = (self.saved() + 1, self.height, self.manifest.members.len());
         let version = if self.is_upgraded { SealVersion::V3 } else { SealVersion::V2 };
         let parcel = |lane| {
             let own = transfers.iter().filter(|it| it.0 == lane);
@@ -180,7 +205,7 @@ impl Head {
         let mut withdrawals = self.header().withdrawals.count;
         let inputs = RoundInputs {
             number,
-            parcels: (0..LANES).map(parcel).collect(),
+            parcels: (0..lanes).map(parcel).collect(),
             events,
             forged: Vec::new(),
         };
@@ -206,7 +231,7 @@ impl Head {
         }
         applied.iter().for_each(|it| self.keep(it));
         let mut answers = vec![Answer::Unknown; transfers.len()];
-        let places = lane_order(number, LANES)
+        let places = lane_order(number, lanes)
             .flat_map(|lane| (0..transfers.len()).filter(move |at| transfers[*at].0 == lane));
         for (at, position) in places.zip(0..) {
             let id = round.results.ids[position as usize];

@@ -25,9 +25,11 @@ pub struct Invoice {
     pub is_stopped: bool,
     /// A wallet has had a reason to stop it, and whether such a link is its first ending.
     was_in_doubt: bool,
-    is_stopped_first: bool,
+    pub is_stopped_first: bool,
     sendings: u64,
     pub is_cancelled: bool,
+    /// Where an older wallet's memo has done that, and in which snapshot.
+    pub cancelled_at: Option<(HeadId, Address, u64)>,
     /// Since it was first sent, its address has had less than all open orders need.
     pub was_short: bool,
     /// A whole batch has promised it its money.
@@ -426,21 +428,25 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
-        let lacks_sweep = self.may_take_memo_for_timely(wallet, id);
-        let lacks_tie = self.may_take_books_for_strangers(wallet, id)
-            || (!report.other_payments.is_empty() && self.may_take_payment_for_firms(wallet, id));
+        let has_rivals = self.may_have_rivals(wallet, request, &report.other_payments);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoice { mates, had_short_mate, .. } = &self.invoices.all[id];
         let has_short_mate =
             *had_short_mate || mates.iter().any(|it| self.invoices.all[it].is_linked_short);
+        let orders = &self.invoices.all[id].orders;
+        let pays_leaver = orders.iter().any(|it| self.pays_one_that_left(it));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
-            let is_ordered = invoice.paid.is_some() && request.action.order().is_some();
-            let is_due = seems_old || (lacks_sweep && !is_ordered) || lacks_tie || is_first;
+            let is_due = seems_old || is_first;
+            require!(
+                W2,
+                is_due || !has_rivals,
+                "{id} is stopped, and may have been told otherwise"
+            );
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;
@@ -469,6 +475,7 @@ impl World {
             Unpaid::OtherTerms => {
                 (named.is_some_and(|it| !offers.contains(&it)), "wallet: an offer has other terms")
             }
+            Unpaid::PayeeLeft => (pays_leaver, "wallet: a payee has left"),
             _ => (invoice.is_cancelled, "wallet: an order is cancelled"),
         };
         self.paths.reach(path);

@@ -9,7 +9,7 @@ use headwater_inquiry::listings::Group;
 use headwater_inquiry::{self as inquiry, Members, Proofs, Round, Settlement};
 
 use super::scene::{Scene, View, at_once};
-use super::world::{SECOND_US, World};
+use super::world::{SECOND_US, World, owner};
 use crate::Verdict;
 
 /// The shell keeps a member this long while no payment ends.
@@ -34,17 +34,22 @@ impl World {
     }
 
     fn views(&mut self, wallet: usize, lies: bool) -> [View; 2] {
-        let (wallet, saved) = (&self.wallets[wallet], self.head.saved());
+        let last = self.stop_of(wallet).map(|it| it.1);
+        let (wallet, saved) = (&self.wallets[wallet], last.unwrap_or(self.head.saved()));
+        let saved = wallet.shown_through.unwrap_or(saved);
         let pads =
             !wallet.padding.is_empty() || !wallet.false_offers.is_empty() || wallet.is_denied_money;
         let is_own = self.has_own_member && !wallet.is_lied_to && !pads;
         let mut views = [is_own, false].map(|is_own| View::honest(&self.head, is_own));
+        for view in &mut views {
+            (view.newest, view.gone_through) = (saved, view.gone_through.min(saved));
+        }
         views[wallet.padder].padding = wallet.padding.clone();
         views[wallet.padder].false_offers = wallet.false_offers.clone();
         (views[0].lies, views[0].lists_nothing) = (lies, wallet.is_denied_money);
         if lies && self.dice.percent(70) {
             views[0].newest = saved + 1 - self.dice.up_to(saved + 1);
-        } else if lies && self.dice.percent(50) {
+        } else if lies && last.is_none() && self.dice.percent(50) {
             views[0].hidden = self.hidden_round();
         }
         views
@@ -57,8 +62,9 @@ impl World {
     }
 
     fn scene(&mut self, wallet: usize, views: [View; 2]) -> Scene<'_> {
-        let wallet = &self.wallets[wallet];
+        let (stop, wallet) = (self.stop_of(wallet).map(|it| it.1), &self.wallets[wallet]);
         Scene {
+            stop,
             last_head: self.last_head.as_ref().map(|it| &it.0),
             turn: wallet.turn,
             // A command is given the ledger only once it needs that.
@@ -79,8 +85,8 @@ impl World {
             (self.wallets[wallet].turn == 0 && self.lies_to(wallet), self.head.height);
         let height = if lies { self.dice.within(0..=2 * height + 50) } else { height };
         let is_said_settled = self.head.settled.is_some() ^ (lies && self.dice.percent(25));
-        let mut needs_ledger = false;
-        if is_said_settled && self.wallets[wallet].known.settled.get().is_none() {
+        let (mut needs_ledger, stop) = (false, self.follow_stays(wallet));
+        if is_said_settled && stop.is_none() && self.wallets[wallet].known.settled.get().is_none() {
             let views = self.views(wallet, lies);
             let scene = &self.scene(wallet, views);
             let (head, member) = (scene.head, scene.member(scene.turn));
@@ -99,6 +105,7 @@ impl World {
             settled,
             settled_ms: settled_ms.flatten(),
             needs_ledger,
+            stop,
             links_from,
             is_saving,
             height,
@@ -131,7 +138,8 @@ impl World {
         let scene = &self.scene(wallet, views);
         let is_believed =
             at_once(inquiry::confirm(&scene.member(0), [(snapshot, id)].into())).is_ok();
-        Some(if is_believed { Answer::Saved { snapshot } } else { answer })
+        let believed = is_believed.then_some(snapshot).or_else(|| self.head.forge_proof(id));
+        Some(believed.map_or(answer, |snapshot| Answer::Saved { snapshot }))
     }
 
     /// None if no member gives one that counts, and the shell must ask again.
@@ -141,6 +149,11 @@ impl World {
                 if of.head != self.head.id =>
             {
                 Some(self.read_archive(of, question))
+            }
+            Question::Record(bell)
+                if self.wallets[wallet].hears_no_bell && bell.account == Some(owner()) =>
+            {
+                Some(Event::Record(bell, self.head.proven(bell, 0)))
             }
             _ => self.ask_members(wallet, question)?,
         };

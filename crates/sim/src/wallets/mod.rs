@@ -6,6 +6,7 @@
 mod callers;
 mod calm;
 mod disk;
+mod forgeries;
 mod gaps;
 mod head;
 mod invoices;
@@ -16,6 +17,7 @@ mod refusals;
 mod rest;
 mod rough;
 mod scene;
+mod stays;
 #[cfg(test)]
 mod tests;
 mod thief;
@@ -93,6 +95,9 @@ impl Story {
         troubles.retain(|it| world.dice.percent(share) || (world.is_besieged && is_sure(it)));
         troubles.extend([Theft; 2].into_iter().filter(|_| world.has_bold_thief));
         troubles.extend([GoneHistory, Restarts].into_iter().filter(|_| world.is_besieged));
+        if world.is_divided {
+            world.divide(&mut troubles);
+        }
         // With both of these, wallets that share ids would not share a book.
         for pair in [[NewBook, NarrowCommands], [NewBook, StaleFiles], [GoneHistory, StaleFiles]] {
             if pair.iter().all(|it| troubles.contains(it)) {
@@ -337,6 +342,18 @@ impl Story {
 }
 
 impl World {
+    fn divide(&mut self, troubles: &mut Vec<Trouble>) {
+        use Trouble::*;
+        self.signers = (0..2 + self.dice.index(2)).map(world::account).collect();
+        self.wallets.resize_with(2 + self.dice.index(2), Default::default);
+        // These would take steps from the rest.
+        troubles.retain(|it| !matches!(it, Freezes | Stalls | NoRoom | OwnerSpends | Replays));
+        troubles.extend([NarrowCommands, NarrowCommands, Lies]);
+        if self.dice.percent(50) {
+            troubles.retain(|it| *it != GoneHistory);
+        }
+    }
+
     fn spend_as_owner(&mut self) {
         let from = self.any_address();
         if let Some(coin) = self.dice.pick(self.head.coins(from)) {

@@ -104,6 +104,7 @@ impl World {
         }
         let settled_ms = self.head.settled_ms.expect("it has settled");
         cache.note_earlier_settlement(settled_ms).expect("the disk takes every write");
+        disk.0.borrow_mut().earlier_settled_ms = Some(settled_ms);
         for invoice in self.invoices.all.values_mut().filter(|it| !it.has_ended()) {
             // Any wallet may have said so.
             invoice.has_failed_before = invoice.created_at_ms < Some(settled_ms);

@@ -112,6 +112,7 @@ impl World {
                 if self.spend_all(from, &kept, Vec::new(), Some(Memo::Cancelled(key)))?.is_some() {
                     let invoice = self.invoices.all.get_mut(&id).expect("it is open");
                     invoice.cancel_in(&self.head);
+                    invoice.cancelled_at = Some((self.head.id, from, self.head.saved()));
                     past.cancelled.insert(id, self.head.saved());
                 }
             }
@@ -270,8 +271,8 @@ impl World {
             };
             rows.insert(encode(&(b'r', key)), record);
         }
-        let (mut old, disk) = (SharedDisk::default(), SharedDisk::default());
-        old.write(with_sum(rows), true).expect("the disk takes every write");
+        let (old, disk) = (SharedDisk::default(), SharedDisk::default());
+        old.store(with_sum(rows), true).expect("the disk takes every write");
         let mut import = Import::new(Cache::open(disk.clone()).expect("it is empty"), self.head.id);
         import.cache(&old).expect("it is whole");
         let tasks = import.open_tasks(tasks).expect("it is whole");

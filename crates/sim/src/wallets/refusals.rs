@@ -37,6 +37,27 @@ impl World {
                 request.created_at_ms.min(invoice.created_at_ms) <= Some(*until_ms)
                     && self.may_doubt(wallet, Some(*until_ms))
             }
+            Refusal::Rivals { payments } => {
+                self.paths.reach("wallet: an id has two endings that could each be the firm's");
+                let is_sure = |it: &Ending| *it != Ending::Unpaid(Unpaid::Stopped);
+                require!(
+                    W2,
+                    !disk.told.get(id).is_some_and(is_sure),
+                    "{id} had ended, and has rivals"
+                );
+                // What it lacks may have the adoption that orders them.
+                let seems_old =
+                    self.may_doubt(wallet, invoice.created_at_ms.min(request.created_at_ms));
+                let has_two = invoice.forged.is_some()
+                    || !invoice.copies.is_empty()
+                    || invoice.forged_after_ms.is_some();
+                // It was stopped, and what an older wallet had signed has paid it all the same.
+                let is_overtaken = invoice.is_stopped_first
+                    && invoice.loose.is_some_and(|it| payments.contains(&it));
+                self.may_have_rivals(wallet, request, payments)
+                    || (seems_old && has_two)
+                    || is_overtaken
+            }
             Refusal::Conflict(first) => {
                 self.paths.reach("wallet: an id has another order");
                 let first = invoices.at_origin(first);
@@ -84,6 +105,7 @@ impl World {
             // The calm shows that it ends.
             Refusal::CatchingUp => true,
             Refusal::NeedsLedger => self.wallets[wallet].needs_ledger,
+            Refusal::Settling => self.head.is_settling,
             Refusal::Busy | Refusal::LongRead | Refusal::Elsewhere(_) => false,
         };
         require!(W3, is_due, "{id} is refused for no reason: {why:?}");
@@ -115,6 +137,7 @@ impl World {
                 let counts = !lists(from) && !self.wallets[wallet].disowned.contains(&sweep);
                 counts && sweeps.any(|it| (it.0, it.1) == (from, sweep))
             }
+            Bar::GoneOn => self.stop_of(wallet).is_some_and(|it| !it.0.is_for_good),
             Bar::Served(account, _) => {
                 self.wallets[wallet].is_command && self.heads().any(|it| shows_service(it, account))
             }

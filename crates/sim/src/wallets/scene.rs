@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_book::{Coin, Pocket, Proven};
-use headwater_format::{Address, Entry, EntryId, Header, Offered, TransferId, hash_of};
+use headwater_format::{
+    Address, Entry, EntryId, HeadId, Header, Offered, PublicKey, TransferId, hash_of,
+};
 use headwater_inquiry::*;
 use headwater_store::{Lens, Movement, Party};
 
@@ -29,6 +31,8 @@ pub struct Scene<'a> {
     pub is_ledger_down: bool,
     /// The ledger has lately confirmed the manifest, so a record to sign on shows its snapshot saved.
     pub is_confirmed: bool,
+    /// The last snapshot before a stay that the wallet does not pass.
+    pub stop: Option<u64>,
 }
 
 /// What one run of a wallet has been shown.
@@ -36,6 +40,13 @@ pub struct Scene<'a> {
 pub struct Known {
     pub saved: Cell<u64>,
     pub settled: Cell<Option<(u64, Option<u64>)>>,
+    /// How often it has asked for the head's end, which takes the read barrier.
+    pub ends_asked: Cell<u32>,
+    /// Those by which it goes at a stay.
+    pub owners: Vec<PublicKey>,
+    pub records: Records,
+    /// The one that those are of.
+    pub head: Option<HeadId>,
 }
 
 /// What one member shows.
@@ -75,6 +86,7 @@ impl<'a> Scene<'a> {
             has_ledger: true,
             is_ledger_down: false,
             is_confirmed: true,
+            stop: None,
         }
     }
 }
@@ -172,6 +184,21 @@ impl<'a> Actor<'_, 'a> {
         self.scene.known.saved.update(|it| it.max(snapshot));
     }
 
+    /// Only the node of a member that was left out proves a record at the stop.
+    async fn prove(&self, account: Address) -> Result<Proven> {
+        let records = &self.scene.known.records;
+        if let Some(last) =
+            self.scene.stop.filter(|_| !self.view.is_own || self.head.settled.is_none())
+        {
+            return records
+                .at(self, account, &self.head.rounds[last as usize].applied.header)
+                .await;
+        }
+        let proven = self.head.proven(account, self.view.newest);
+        records.note(account, &proven);
+        Ok(proven)
+    }
+
     fn list(&self, pocket: Pocket) -> Vec<Coin> {
         let mut coins = self.head.entries(pocket);
         coins.retain(|_| !self.view.lists_nothing && !self.lies(50));
@@ -207,7 +234,7 @@ impl Member for Actor<'_, '_> {
 
 impl Proofs for Actor<'_, '_> {
     fn proven_saved(&self) -> u64 {
-        self.settled().unwrap_or(self.scene.known.saved.get())
+        self.settled().or(self.scene.stop).unwrap_or(self.scene.known.saved.get())
     }
 
     fn settled(&self) -> Option<u64> {
@@ -220,7 +247,7 @@ impl Proofs for Actor<'_, '_> {
 
     async fn record(&self, account: Address) -> Result<Proven> {
         self.note_saved(self.view.newest);
-        Ok(self.head.proven(account, self.view.newest))
+        self.prove(account).await
     }
 
     async fn record_to_sign_on(&self, account: Address) -> Result<Proven> {
@@ -228,11 +255,12 @@ impl Proofs for Actor<'_, '_> {
         if self.scene.is_confirmed {
             self.note_saved(self.view.newest);
         }
-        Ok(self.head.proven(account, self.view.newest))
+        self.prove(account).await
     }
 
     async fn require_saved(&self, snapshot: u64, id: TransferId) -> Result<()> {
-        if snapshot > self.scene.known.saved.get() {
+        if snapshot > self.scene.stop.unwrap_or(self.scene.known.saved.get()) {
+            ensure!(self.scene.stop.is_none(), "it is of a later life");
             let saved = *self.head.saved_in.get(&id).context("it has no receipt")?;
             ensure!(saved >= snapshot, lie("the receipt is of an earlier snapshot"));
             self.note_saved(saved);
@@ -270,6 +298,10 @@ impl Proofs for Actor<'_, '_> {
         self.round(*wanted.start())?;
         let count = self.dice().up_to(200) as usize;
         Ok(wanted.take(count).map_while(|it| self.round(it).ok().cloned()).collect())
+    }
+
+    async fn new_rounds(&self, first: u64) -> Option<Result<Vec<Arc<Round>>>> {
+        (first <= self.last_shown()).then_some(self.rounds(first..=self.last_shown()).await)
     }
 
     /// It has some of those that it has seen saved.
@@ -326,6 +358,7 @@ impl Sayings for Actor<'_, '_> {
     type Cursor = usize;
 
     async fn end(&self) -> Result<(u64, bool)> {
+        self.scene.known.ends_asked.update(|it| it + 1);
         Ok((self.last_shown(), !self.lies(20)))
     }
 
@@ -392,9 +425,27 @@ impl Sayings for Actor<'_, '_> {
         Ok((all[first..end].into(), (end < all.len()).then_some(end)))
     }
 
-    async fn sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<Vec<Option<Vec<Coin>>>> {
+    async fn sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<SubLists> {
         let list =
             |sub: &u32| self.list(Pocket { address: account.address.sub_account(*sub), ..account });
         Ok(subs.iter().map(list).map(|it| (it.len() <= ENTRIES_IN_A_PAGE).then_some(it)).collect())
+    }
+
+    /// It is up to three rounds behind, by a rule that draws no dice.
+    async fn saved_sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<(u64, SubLists)> {
+        let (snapshot, mut lists) =
+            (self.head.saved() / 4 * 4, self.sub_entries(account, subs).await?);
+        for round in &self.head.rounds[snapshot as usize + 1..] {
+            for (id, it) in round.ids.iter().zip(&round.applied.transfers) {
+                let made =
+                    (0..it.transfer.body.outputs.len()).map(|at| EntryId::of_output(*id, at));
+                let made = Vec::from_iter(made);
+                lists
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|list| list.retain(|it| !made.contains(&it.id)));
+            }
+        }
+        Ok((snapshot, lists))
     }
 }

@@ -1,6 +1,7 @@
 //! Stories that need an order of events which seeds seldom reach.
 
 mod adopters;
+mod backlogs;
 mod crowds;
 mod early_links;
 mod endings;
@@ -240,6 +241,11 @@ fn has_ended(why: Unpaid) -> impl Fn(&Reply) -> bool {
 /// It reads `stopped`, and names the payment that may be the firm's or a thief's.
 fn is_in_doubt(reply: &Reply) -> bool {
     has_ended(Unpaid::Stopped)(reply) && reply.as_ref().is_ok_and(|it| it.other_payments.len() == 1)
+}
+
+/// It has no status, and names the payment that may be the firm's or a thief's.
+fn has_rivals(reply: &Reply) -> bool {
+    matches!(reply, Err(Refusal::Rivals { payments }) if payments.len() == 1)
 }
 
 fn is_too_old(reply: &Reply) -> bool {

@@ -2,10 +2,10 @@
 
 use headwater_book::*;
 use headwater_format::{
-    Address, Body, Hash, HeadId, Link, Output, PublicKey, Transfer, TransferId,
+    Address, Body, Hash, HeadId, Link, Output, PublicKey, Rekey, Transfer, TransferId,
 };
 
-use super::head::witnessed;
+use super::head::{Head, witnessed};
 use super::world::{World, key, outsider, owner};
 use crate::Verdict;
 
@@ -25,6 +25,17 @@ pub fn is_bold(seed: u64) -> bool {
 /// These worlds all have what rival endings need: a bold thief, gaps, other journals and new books.
 pub fn is_besieged(seed: u64) -> bool {
     seed >= 100_000_000
+}
+
+/// These besieged worlds have several accounts and wallets, which see them differently: through
+/// commands that list one account, and members that lie. Their thief feigns adoptions for longer.
+pub fn is_divided(seed: u64) -> bool {
+    seed >= 500_000_000
+}
+
+/// The thief has closed its own book.
+pub fn is_planting_over(head: &Head) -> bool {
+    head.record(outsider("planter")).rekeys > 0
 }
 
 impl World {
@@ -83,13 +94,20 @@ impl World {
         });
         let ids: Vec<_> = ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect();
         let id = self.dice.pick(ids.clone());
-        if self.is_besieged && !self.head.links.contains_key(&book) && self.dice.percent(50) {
+        let is_new = self.head.links.get(&book).is_none_or(|it| self.is_divided && it.len() < 4);
+        if self.is_besieged && is_new && self.dice.percent(50) {
             self.feign_first_adoptions(thief, book)?;
         }
         if self.has_bold_thief && self.dice.percent(30) {
             return match id.filter(|_| self.dice.percent(70)) {
                 Some(id) if self.dice.percent(50) => self.pay_as_ordered(&thief.keys, book, &id),
-                Some(id) => self.plant(&id).map(|()| thief.planted.push(id)),
+                Some(_) if is_planting_over(&self.head) => Ok(()),
+                Some(id) => {
+                    if self.is_besieged && self.head.saved().is_multiple_of(2) {
+                        self.begin_planting_as_a_wallet()?;
+                    }
+                    self.plant(&id).map(|()| thief.planted.push(id))
+                }
                 None if thief.planted.iter().all(|it| ids.contains(it)) => {
                     self.adopt_planted(thief, book)
                 }
@@ -191,19 +209,41 @@ impl World {
         Ok(())
     }
 
+    pub fn link_as_planter(&mut self, note: Note) -> Verdict<Option<TransferId>> {
+        let link = Link::new(outsider("planter"), outsider("planter"), note.bytes());
+        let transfer = self.link_with(&[key("planter", 0).public()], link, None, Vec::new());
+        Ok(self.run_now(&transfer)?.then(|| transfer.id()))
+    }
+
+    /// Gives its own book the first adoption that a wallet's has.
+    pub fn begin_planting_as_a_wallet(&mut self) -> Verdict {
+        let of = Scope { head: self.head.id, account: outsider("planter") };
+        let note = Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL };
+        self.link_as_planter(note).map(drop)
+    }
+
     /// Ends the id in a book of its own, which is nothing to the firm until that is adopted.
     pub fn plant(&mut self, id: &str) -> Verdict {
-        let (book, hash) = (outsider("planter"), IdHash::of(id));
+        let hash = IdHash::of(id);
         let note = self.dice.one_of(&[Note::Paid(hash), Note::Unpaid(hash, Unpaid::Cancelled)]);
-        let link = Link::new(book, book, note.bytes());
-        let transfer = self.link_with(&[key("planter", 0).public()], link, None, Vec::new());
-        let loot = &mut self.invoices.all.get_mut(id).expect("it is open").loot;
-        loot.extend((note == Note::Paid(hash)).then(|| transfer.id()));
-        self.run_now(&transfer).map(drop)
+        let payment = self.link_as_planter(note)?.filter(|_| note == Note::Paid(hash));
+        self.invoices.all.get_mut(id).expect("it is open").loot.extend(payment);
+        Ok(())
+    }
+
+    /// Closes its own book, as the owner of an account that joins does.
+    pub fn join_as_planter(&mut self, book: Address) -> Verdict {
+        let account = outsider("planter");
+        let rekey = Rekey { account, key: None, book: Some(book) };
+        let body = rekey.into_body(self.head.id, self.head.record(account).rekeys);
+        self.run_now(&witnessed(body, [account.owner])).map(drop)
     }
 
     fn adopt_planted(&mut self, thief: &mut Thief, book: Address) -> Verdict {
         let of = Scope { head: self.head.id, account: outsider("planter") };
+        if self.is_besieged && !thief.planted.is_empty() && self.head.saved().is_multiple_of(2) {
+            self.join_as_planter(book)?;
+        }
         let link = Link::new(book, book, Note::Book { of, last: None }.bytes());
         let transfer = self.link_with(&thief.keys, link, None, Vec::new());
         if self.run_now(&transfer)? {

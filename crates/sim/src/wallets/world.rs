@@ -7,8 +7,8 @@ use std::sync::Arc;
 use headwater_book::order_log;
 use headwater_book::*;
 use headwater_format::{
-    Address, Answer, Body, Entry, Invalid, Offered, PublicKey, Refusal as Refused, SecretKey,
-    Transfer, TransferId,
+    Address, Answer, Entry, Invalid, Offered, PublicKey, Refusal as Refused, SecretKey, Transfer,
+    TransferId,
 };
 
 use super::disk::{Disk, SharedDisk};
@@ -78,6 +78,8 @@ pub struct Wallet {
     pub is_command: bool,
     pub signers: Vec<Signer>,
     pub disowned: Vec<TransferId>,
+    /// That of the manifest in its file.
+    pub edition: u32,
     pub stands_by: bool,
     pub commits: u64,
     pub frozen_until_us: u64,
@@ -91,9 +93,13 @@ pub struct Wallet {
     pub needs_ledger: bool,
     /// Its first member lists no entries, and refuses each transfer that spends any.
     pub is_denied_money: bool,
+    /// Its members show the book's bell as it was at the start.
+    pub hears_no_bell: bool,
     /// Its first member lies.
     pub is_lied_to: bool,
     pub has_heard_lies: bool,
+    /// All its members show the head as it was at this snapshot.
+    pub shown_through: Option<u64>,
     /// Its transfers take so much longer to reach the head.
     pub lag_us: u64,
     /// What one of two members adds to each listing and shows open, and which.
@@ -130,6 +136,9 @@ pub struct World {
     /// As the operator would list them now.
     pub signers: Vec<Signer>,
     pub disowned: Vec<TransferId>,
+    pub edition: u32,
+    /// When the main ledger took the head's last stay.
+    pub stay_ms: u64,
     /// A thief's links that adopt what nobody can read, each with its time.
     pub riddles: Vec<(TransferId, u64)>,
     /// An old journal has an ending that a member made up.
@@ -156,6 +165,7 @@ pub struct World {
     pub is_diverse: bool,
     pub has_bold_thief: bool,
     pub is_besieged: bool,
+    pub is_divided: bool,
     /// A wallet's first member is the firm's own, while it does not lie.
     pub has_own_member: bool,
     pub pays_out: bool,
@@ -180,6 +190,8 @@ impl World {
             invoices: Invoices::default(),
             signers: (0..=dice.index(3)).map(account).collect(),
             disowned: Vec::new(),
+            edition: 0,
+            stay_ms: 0,
             riddles: Vec::new(),
             has_false_hearsay: false,
             wallets: (0..=dice.index(3)).map(|_| Wallet::default()).collect(),
@@ -199,6 +211,7 @@ impl World {
             is_diverse: super::rough::is_diverse(seed),
             has_bold_thief: super::thief::is_bold(seed),
             is_besieged: super::thief::is_besieged(seed),
+            is_divided: super::thief::is_divided(seed),
             has_own_member: !seed.is_multiple_of(3),
             pays_out: true,
             is_ledger_down: false,
@@ -247,6 +260,11 @@ impl World {
             }
             Step::Tick(run) => {
                 self.agenda.after(TICK_US, Step::Tick(run));
+                if self.head.is_settling {
+                    let not_final_ms = self.head.settled.map_or(self.wall_ms(), |_| 0);
+                    let news = PayoutNews { is_on_tip: true, not_final_ms };
+                    self.tell(run.wallet, Event::PayoutNews(news))?;
+                }
                 let status = self.status_for(run.wallet);
                 self.tell(run.wallet, Event::Status(status))?;
             }
@@ -306,7 +324,9 @@ impl World {
             }
             cache.begin(head).expect("the disk takes every write");
         }
-        if let Some((Head { settled_ms: Some(time_ms), .. }, true)) = self.last_head {
+        let archived_ms = self.last_head.as_ref().and_then(|it| it.0.settled_ms.filter(|_| it.1));
+        let noted_ms = disk.0.borrow().earlier_settled_ms;
+        if let Some(time_ms) = archived_ms.or(noted_ms) {
             cache.note_earlier_settlement(time_ms).expect("the disk takes every write");
         }
         let may_have_forgotten = disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
@@ -333,14 +353,31 @@ impl World {
             may_have_forgotten,
             disowned: self.disowned.clone(),
         };
+        let ids = tasks.iter().map(|task| (task.key, task.id.clone())).collect();
+        let mut engine = Engine::new(config, cache, tasks).expect("its cache was checked");
+        if role != Role::Command {
+            engine.note_start(self.wall_ms());
+        }
         let old = &self.wallets[index];
         let run = Run { wallet: index, number: old.run.number + 1, ..Run::default() };
+        // A journal keeps them, and every other run finds them lost.
+        let records = headwater_inquiry::Records::default();
+        if old.known.head == Some(head) && run.number.is_multiple_of(2) {
+            records.recall(old.known.records.oldest_first());
+        }
         self.wallets[index] = Wallet {
-            ids: tasks.iter().map(|task| (task.key, task.id.clone())).collect(),
-            engine: Some(Engine::new(config, cache, tasks).expect("its cache was checked")),
+            ids,
+            engine: Some(engine),
             is_command: role == Role::Command,
             stands_by: role == Role::Standby,
             disowned: self.disowned.clone(),
+            edition: self.edition,
+            known: Known {
+                owners: signers.iter().map(|it| it.address.owner).collect(),
+                records,
+                head: Some(head),
+                ..Known::default()
+            },
             is_lied_to: old.is_lied_to,
             disk,
             run,
@@ -353,7 +390,9 @@ impl World {
 
     /// What `wallet init` makes.
     pub fn new_disk(&self) -> SharedDisk {
-        SharedDisk::new(self.first_disk.clone().unwrap_or_default())
+        // `wallet init` seals only a head's first journal. In a first head, a wallet must be right anyway.
+        let later = || Disk::with_seal(self.last_head.as_ref().map(|_| None));
+        SharedDisk::new(self.first_disk.clone().unwrap_or_else(later))
     }
 
     pub fn reconnect(&mut self, wallet: usize) {
@@ -363,7 +402,7 @@ impl World {
     }
 
     pub fn tell(&mut self, wallet: usize, event: Event) -> Verdict {
-        if !matches!(event, Event::Status(_)) {
+        if !matches!(event, Event::Status(_) | Event::PayoutNews(_)) {
             self.trace(|| format!("wallet {wallet} hears {:.300}", format!("{event:?}")));
         }
         let now_ms = self.agenda.now_us() / 1000;
@@ -386,6 +425,9 @@ impl World {
     ) -> Option<(T, Effects)> {
         let (now_ms, engine) = (self.agenda.now_us() / 1000, self.wallets[wallet].engine.as_mut()?);
         let done = batch(engine).and_then(|it| Ok((it, engine.poll(now_ms)?)));
+        let decided = done.iter().flat_map(|it| &it.1.decided);
+        decided.for_each(|it| self.fingerprint.mix(format!("{it:?}")));
+        self.fingerprint.mix(engine.cache().sum());
         done.inspect_err(|error| self.stop_for(wallet, error)).ok()
     }
 
@@ -463,7 +505,7 @@ impl World {
         if notices.contains(&Notice::CaughtUp) {
             self.note_caught_up(index);
         }
-        transfers.iter().try_for_each(|it| self.check_signed(index, &it.body))?;
+        transfers.iter().try_for_each(|it| self.check_signed(index, &it.body()))?;
         for question in questions {
             if let Question::Links { book: of, .. } | Question::Spends { of, .. } = question {
                 require!(W3, !of.account.is_sub_account(), "it asks what no member answers");
@@ -523,6 +565,7 @@ impl World {
             Notice::Barred(Bar::Moved(_)) => "wallet: its account was swept away",
             Notice::Barred(Bar::UnlistedFormer(..)) => "wallet: a former address is not listed",
             Notice::Barred(Bar::Served(..)) => "wallet: a command leaves memos to the service",
+            Notice::Barred(Bar::GoneOn) => "wallet: a stay has paid its outside owner out",
             Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
             Notice::UnreadAdoption { .. } => "wallet: an adoption cannot be read",
             Notice::FalseLinks => "wallet: a member's links are no chain",
@@ -537,6 +580,10 @@ impl World {
     }
 
     fn answer_with(&mut self, run: Run, tag: u64, answer: Answer) {
+        let last = self.stop_of(run.wallet).map_or(u64::MAX, |it| it.1);
+        if matches!(answer, Answer::Saved { snapshot } if snapshot > last) {
+            return;
+        }
         // The shell takes time to prove it.
         let proof_us = if matches!(answer, Answer::Saved { .. }) { self.delay_us() } else { 0 };
         let delay_us = self.delay_us() + proof_us;
@@ -545,7 +592,7 @@ impl World {
 
     fn take_in(&mut self, run: Run, unsigned: Unsigned) {
         self.fingerprint.mix((self.agenda.now_us(), unsigned.id));
-        let transfer = witnessed(Body::clone(&unsigned.body), unsigned.keys());
+        let transfer = witnessed(unsigned.body(), unsigned.keys());
         self.hoard.push(transfer.clone());
         let is_late = transfer.body.valid_until.is_some_and(|it| it + 1 < self.head.height);
         let refusal = match self.head.outcome(unsigned.id, &transfer.body) {

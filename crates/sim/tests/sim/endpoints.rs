@@ -228,3 +228,32 @@ fn nor_after_a_pause_that_the_boot_clock_misses() {
         })
     });
 }
+
+/// The jump from a stuck gateway's tip looks like the end of an outage, which peers get 13 s to get over.
+#[test]
+fn a_start_that_sees_a_stuck_gateway_first_closes_after_the_grace_for_an_outage() -> Verdict {
+    let mut waits_us = Vec::new();
+    for stuck_blocks in 10..14 {
+        let mut setup = Setup { members: 2, ..Setup::default() };
+        (setup.ledger.block_ms, setup.terms.stall_limit_blocks) = (250, 17);
+        let mut world = World::funded(setup, 1)?;
+        let is = Some(BadEndpoint::Stuck);
+        world.inject(Fault::Gateway { node: 0, listing: Listing::Rotating, is })?;
+        world.run_blocks(stuck_blocks)?;
+        world.crash(0, false);
+        world.start(0)?;
+        let started_us = world.now_us();
+        world.run_blocks(3)?;
+        world.trade(1)?;
+        world.vanish(1);
+        world.pay(0, 1)?;
+        let mut open_us = 0;
+        world.await_payouts_after_stall(|world| {
+            open_us = if world.phase(0) == Some(Phase::Open) { world.now_us() } else { open_us };
+            Ok(())
+        })?;
+        waits_us.push(open_us - started_us);
+    }
+    assert!(waits_us.iter().any(|it| *it > 12_000_000), "no start was spared: {waits_us:?}");
+    Ok(())
+}

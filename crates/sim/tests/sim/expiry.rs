@@ -3,6 +3,7 @@
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_HEIGHT_LAG};
 use headwater_format::{Answer, EntryId, Rejection, Terms, Transfer, encode};
 use headwater_head::{Condition, Debt, Owed};
+use headwater_mutants::with_mutant;
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
@@ -155,4 +156,25 @@ fn a_height_that_is_not_final_expires_nothing_and_is_a_stall_in_its_name() -> Ve
         world.heads[0].model.last_saved().header.ledger_height <= world.ledger.last_final().height
     );
     assert_named(&mut world, Owed::FinalHeight)
+}
+
+/// Only a round could show that the head's height has passed its date, and a peer holds that up.
+fn resend_a_late_one_in_a_stall() -> Verdict<(Option<Answer>, Answer)> {
+    let mut world = with_short_limit()?;
+    let transfer = lasting(&mut world, None, 3);
+    let saved = world.answer_to(0, &transfer)?;
+    assert!(matches!(saved, Answer::Saved { .. }));
+    world.inject(Fault::Pause { node: LIAR })?;
+    world.run_blocks(FINALITY_BLOCKS + 5)?;
+    let ticket = world.submit(0, vec![encode(&transfer)])[0];
+    world.run_us(250_000)?;
+    Ok((world.outcome(ticket), saved))
+}
+
+#[test]
+fn a_saved_transfer_that_is_past_its_date_is_told_saved_in_a_stall() {
+    let (answer, saved) = resend_a_late_one_in_a_stall().unwrap();
+    assert_eq!(answer, Some(saved));
+    let without = with_mutant("resends-wait-for-rounds", resend_a_late_one_in_a_stall);
+    assert_eq!(without.unwrap().unwrap().0, None);
 }

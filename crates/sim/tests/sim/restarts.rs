@@ -350,8 +350,8 @@ fn a_burst_takes_the_place_of_older_rounds_in_the_log() {
         let usual = peak_of(&mut world, 100)?;
         // It comes at another point between two checkpoints each time.
         for payments in 30..38 {
-            let burst = bulky_chain(&mut world)[..4].to_vec();
-            let ticket = world.submit(0, burst).pop().expect("there are four");
+            let burst = bulky_chain(&mut world)[..6].to_vec();
+            let ticket = world.submit(0, burst).pop().expect("there are six");
             world.await_outcome(ticket)?;
             let most = peak_of(&mut world, payments)?;
             assert!(most <= usual * 5 / 4, "{most} bytes, against {usual}");
@@ -449,8 +449,10 @@ pub fn bulky_chains(world: &mut World, count: usize) -> Vec<Vec<u8>> {
     let mut coins: Vec<_> = largest.map(|(id, entry)| (*id, *entry)).into_iter().collect();
     let Entry { amount, address, .. } = coins[0].1;
     let link = |crumbs: u64| {
-        let crumb = Output { reference: vec![0; 36], ..Output::new(1, address) };
-        let mut outputs = vec![crumb; crumbs as usize];
+        // The log would pack equal references into nothing.
+        let noise = |at| headwater_format::hash_of("noise", &(coins[0].0, at)).0.repeat(2);
+        let crumb = |at| Output { reference: noise(at)[..36].into(), ..Output::new(1, address) };
+        let mut outputs = Vec::from_iter((0..crumbs).map(crumb));
         outputs.push(Output::new(amount - crumbs, address));
         let body = Body::new(coins.iter().map(|(id, _)| *id).collect(), outputs);
         let transfer = wallets.sign(body, &coins);

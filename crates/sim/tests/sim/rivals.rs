@@ -86,7 +86,7 @@ fn a_mark_leaves_before_its_round_has_run() {
         let mut world = World::funded(setup, 1)?;
         world.run_blocks(2)?;
         // Or the disk and the executor would race.
-        world.nodes[0].execution_us = Some(20_000);
+        world.nodes[0].processor = Some(headwater_sim::Processor::new(20_000, 0));
         for _ in 0..10 {
             let (round, payment) = (world.saved() + 1, world.payment());
             world.send_transfer(1, &payment);

@@ -272,7 +272,7 @@ fn a_peer_keeps_its_proofs_through_a_restart() -> Verdict {
     Ok(())
 }
 
-/// What docs/promises.md lists as a limit.
+/// What docs/concepts/promises.md lists as a limit.
 mod limits {
     use super::*;
 

@@ -9,8 +9,10 @@ use parking_lot::Mutex;
 
 use super::Book;
 use super::item::{Contents, Item, PIECE_ITEMS, Place};
+use super::members::Seatings;
 use super::offers::OfferList;
-use crate::records::{AccountRecord, Charge, EntryRecord, NO_SLOT, OwnerRecord, Record};
+use crate::records::{AccountRecord, EntryRecord, NO_SLOT, OwnerRecord, Record};
+use crate::shared::U32;
 use crate::table::FrozenTable;
 
 const MOST_ITEM_BYTES: usize = 53;
@@ -39,6 +41,7 @@ pub struct FrozenBook {
     accounts: Level<AccountRecord>,
     entries: Level<EntryRecord>,
     former_leaves: FormerLeaves,
+    seatings: Seatings,
     /// Of the last item that was listed.
     place: Place,
     offers: OfferList,
@@ -84,10 +87,20 @@ impl Book {
             accounts: Level::new(self.accounts.freeze(self.owners.slots.len())),
             entries: Level::new(self.entries.freeze(self.accounts.slots.len())),
             former_leaves: self.former_leaves.insert(FormerLeaves::default()).clone(),
+            seatings: self.seatings.clone(),
             place: Place::default(),
             offers,
             next_offer: 0,
         }
+    }
+
+    /// A frozen book goes on seeing the leaf that this owner has now.
+    pub(super) fn leaf_to_change(&self, slot: u32) -> &U32 {
+        let field = &self.owners.slots[slot].leaf;
+        if let Some(former) = &self.former_leaves {
+            former.lock().entry(slot).or_insert(field.get());
+        }
+        field
     }
 
     /// Call once the [`FrozenBook`] has been dropped.
@@ -100,6 +113,21 @@ impl Book {
 }
 
 impl FrozenBook {
+    /// The same book, to be listed from its start.
+    pub fn anew(&self) -> Self {
+        Self {
+            owners: Level::new(self.owners.table.anew()),
+            accounts: Level::new(self.accounts.table.anew()),
+            entries: Level::new(self.entries.table.anew()),
+            former_leaves: self.former_leaves.clone(),
+            seatings: self.seatings.clone(),
+            place: Place::default(),
+            offers: self.offers.clone(),
+            next_offer: 0,
+            ..*self
+        }
+    }
+
     pub fn sorting_steps(&self) -> usize {
         let Self { owners, accounts, entries, .. } = self;
         owners.table.sorting_steps()
@@ -131,7 +159,7 @@ impl FrozenBook {
         let Self { owners, accounts, entries, place, .. } = self;
         if let Some((sequence, _, entry)) = entries.pop() {
             place.entry = sequence;
-            let charge = Charge(entry.charge.get());
+            let charge = self.seatings.read(entry.charge.get());
             return Some(Item::Entry { id: entry.id.get(), amount: entry.amount.get(), charge });
         }
         entries.table.prefetch([3, 6, 9].map(|places| accounts.ahead(places)));

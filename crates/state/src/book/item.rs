@@ -3,10 +3,13 @@
 //! An image lists each owner, followed by its accounts, each followed by its entries, all oldest
 //! first. Nothing in it depends on where a record lies in memory.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_MEMBERS;
 use integer_encoding::VarInt;
 
+use crate::image::damaged;
 use crate::records::Charge;
 
 /// In every piece but the last.
@@ -45,6 +48,10 @@ pub enum Item {
     Entry { id: [u8; 32], amount: u64, charge: Charge },
 }
 
+pub fn malformed() -> io::Error {
+    damaged("an item is malformed")
+}
+
 impl Contents {
     pub fn pieces(&self) -> usize {
         self.items.div_ceil(PIECE_ITEMS) as usize
@@ -53,6 +60,7 @@ impl Contents {
 
 impl Place {
     /// Whether the item had been made when the tables had reached `newest`.
+    #[inline]
     pub fn is_as_old_as(self, newest: Self) -> bool {
         self.owner <= newest.owner && self.account <= newest.account && self.entry <= newest.entry
     }
@@ -83,7 +91,7 @@ impl Item {
     }
 
     /// Moves `place` on from that of the item before. None unless an item starts here.
-    #[inline]
+    #[inline(always)]
     pub fn read(bytes: &mut &[u8], place: &mut Place) -> Option<Self> {
         let tag = *bytes.split_off_first()?;
         let step = read_number(bytes).filter(|&step| step > 0)?;
@@ -122,13 +130,14 @@ fn write_number(number: u64, bytes: &mut Vec<u8>) {
     bytes.truncate(start + length);
 }
 
-#[inline]
+#[inline(always)]
 fn read_number(bytes: &mut &[u8]) -> Option<u64> {
     let (number, length) = u64::decode_var(bytes)?;
     *bytes = &bytes[length..];
     Some(number)
 }
 
+#[inline]
 fn read_key(bytes: &mut &[u8]) -> Option<[u8; 32]> {
     let (key, rest) = bytes.split_first_chunk()?;
     *bytes = rest;

@@ -2,41 +2,62 @@
 
 use std::io;
 
-use headwater_format::{Asset, Header, decode};
+use headwater_format::{Header, decode};
 
+use super::fill::{Filled, Filler, Mark, Tally};
 use super::frozen::OfferCount;
-use super::item::{Contents, Item, Place};
-use super::{Book, OpenOffer, address_of};
+use super::item::{Contents, malformed};
+use super::sub_accounts::SubAccounts;
+use super::{Book, OpenOffer, address_of, tables};
 use crate::image::{Pieces, damaged};
+use crate::in_order::{map_all, map_in_order, threads_for};
 use crate::owner_tree::OwnerTree;
-use crate::records::{AccountRecord, EntryRecord, List, OTHERS, OwnerRecord};
-use crate::table::{Keys, Table};
+use crate::records::{List, OTHERS};
+use crate::table::Keys;
 
+/// A thread fills in so many pieces in a row. That is about one huge page of entries.
+const RUN_PIECES: usize = 16;
+/// With so many items, several threads share the work.
+const MANY_ITEMS: u64 = 60_000;
 pub const WRONG_TOTALS: &str = "its totals are not those of its header";
 
 impl Book {
     pub fn load(&mut self, contents: Contents, pieces: &mut Pieces) -> io::Result<()> {
         let Contents { items, newest } = contents;
-        self.owners = Table::after(newest.owner);
-        self.accounts = Table::after(newest.account);
-        self.entries = Table::after(newest.entry);
+        (self.owners, self.accounts, self.entries) = tables(contents);
         self.all_owners = List::default();
-        let (mut place, mut count) = (Place::default(), 0);
-        let mut keys = Keys::expecting(items as usize);
-        while count < items {
-            let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
-            while !bytes.is_empty() {
-                let item =
-                    Item::read(&mut bytes, &mut place).filter(|_| place.is_as_old_as(newest));
-                self.append(
-                    place,
-                    item.ok_or_else(|| damaged("an item is malformed"))?,
-                    &mut keys,
-                )?;
-                count += 1;
-            }
+        let (threads, count) = (threads_for(items >= MANY_ITEMS), contents.pieces());
+        let runs = (0..count).step_by(RUN_PIECES).map(|first| {
+            let next = |_| pieces.next().ok_or_else(|| damaged("it is cut short"))?;
+            (first..count.min(first + RUN_PIECES)).map(next).collect::<io::Result<Vec<_>>>()
+        });
+        let tally = |run: io::Result<Vec<_>>| run.and_then(|run| Ok((Tally::of(&run)?, run)));
+        let (hasher, members) = (self.hasher.clone(), self.members.clone());
+        let mut end = Mark::default();
+        // Only this step goes in order: it gives each run its slots, from the tallies before it.
+        let mut allot = |(tally, run): (Tally, _)| {
+            let start = end;
+            end = start.after(tally).filter(|it| it.items() <= items).ok_or_else(malformed)?;
+            self.owners.grow(end.owners - start.owners);
+            self.accounts.grow(end.accounts - start.accounts);
+            self.entries.grow(end.entries - start.entries);
+            let (owners, accounts) = (self.owners.slots.clone(), self.accounts.slots.clone());
+            Ok((
+                Filler { owners, accounts, entries: self.entries.slots.clone(), start, newest },
+                run,
+            ))
+        };
+        let fill = |run: io::Result<(Filler, Vec<_>)>| {
+            run.and_then(|(filler, run)| filler.fill(&run, &hasher, &members))
+        };
+        let filled: io::Result<Vec<_>> = map_in_order(threads, runs, tally, |tallied| {
+            map_in_order(threads, tallied.map(|it| allot(it?)), fill, |filled| filled.collect())
+        });
+        let keys = filled?.into_iter().map(|it| self.join(it)).collect::<io::Result<_>>()?;
+        if end.items() < items {
+            return Err(damaged("it is cut short"));
         }
-        self.entries.build_index(keys);
+        self.entries.build_index(threads, keys);
         Ok(())
     }
 
@@ -57,47 +78,36 @@ impl Book {
         Ok(())
     }
 
-    /// An item belongs to the last owner and the last account.
-    fn append(&mut self, place: Place, item: Item, keys: &mut Keys) -> io::Result<()> {
-        match item {
-            Item::Owner { key, leaf, asset } => {
-                let fill = |it: &OwnerRecord| it.fill(&key, Asset(asset), leaf, &self.members);
-                self.owners.append(&self.all_owners, place.owner, fill);
-            }
-            Item::Account { key, number } => {
-                let owner = self.owners.len() - 1;
-                let fill = |it: &AccountRecord| it.fill(key, number, owner);
-                let slot =
-                    self.accounts.append(&self.owners.slots[owner].accounts, place.account, fill);
-                self.sub_accounts.add(&self.accounts.slots, slot);
-            }
-            Item::Entry { id, amount, charge } => {
-                let slot = self.accounts.len() - 1;
-                let account = &self.accounts.slots[slot];
-                let fill = |it: &EntryRecord| it.fill(&id, amount, slot, charge);
-                keys.push(
-                    self.hasher.key(&id),
-                    self.entries.append(&account.entries, place.entry, fill),
-                );
-                self.charges[charge.0 as usize] += 1;
-                account.balance.add(amount);
-                self.sub_accounts.count(account, amount, 1);
-                let total = &self.owners.slots[account.owner.get()].total;
-                total.set(total.get().checked_add(amount).ok_or_else(|| damaged(WRONG_TOTALS))?);
-            }
+    /// Gives the first items of a run to their parents, which are in earlier runs.
+    fn join(&mut self, filled: Filled) -> io::Result<Keys> {
+        let Filled { start, owners, last_owner, last_account, charges, keys } = filled;
+        self.owners.slots.join(&self.all_owners, &owners);
+        if let Some(owner) = start.owners.checked_sub(1).map(|it| &self.owners.slots[it]) {
+            self.accounts.slots.join(&owner.accounts, &last_owner.accounts);
+            let total = owner.total.get().checked_add(last_owner.total.get());
+            owner.total.set(total.ok_or_else(|| damaged(WRONG_TOTALS))?);
         }
-        Ok(())
+        if let Some(account) = start.accounts.checked_sub(1).map(|it| &self.accounts.slots[it]) {
+            self.entries.slots.join(&account.entries, &last_account.entries);
+            account.balance.add(last_account.balance.get());
+        }
+        self.charges.iter_mut().zip(charges).for_each(|(all, more)| *all += more);
+        Ok(keys)
     }
 
     /// Rebuilds all that an image leaves out, and checks that it gives the payouts of `header`.
     pub fn finish_loading(&mut self, header: &Header) -> io::Result<()> {
-        let hasher = &self.hasher;
-        let keys = Keys::of(&self.owners, |it| hasher.owner(&it.key.get(), it.asset.get()));
-        self.owners.build_index(keys);
-        self.accounts.build_index(Keys::of(&self.accounts, |account| {
-            let owner = &self.owners.slots[account.owner.get()];
+        let threads = threads_for(u64::from(self.accounts.len()) >= MANY_ITEMS);
+        let Self { hasher, owners, accounts, .. } = self;
+        owners.index_by(threads, |it| hasher.owner(&it.key.get(), it.asset.get()));
+        accounts.index_by(threads, |account| {
+            let owner = &owners.slots[account.owner.get()];
             hasher.address(&address_of(account, owner), owner.asset.get())
-        }));
+        });
+        let of_run = |run| SubAccounts::of(&accounts.slots, accounts.among(run).map(|it| it.0));
+        for more in map_all(threads, accounts.runs(), of_run) {
+            self.sub_accounts.merge(more);
+        }
         for (OpenOffer { entry, .. }, _) in self.offers.all.values() {
             let maker = self.find_owner(&entry.address.owner, entry.asset);
             let maker = maker.ok_or_else(|| damaged("it lacks an owner"))?;

@@ -1,11 +1,38 @@
 //! Gives the book other members.
 
 use headwater_format::Manifest;
+use headwater_format::limits::MAX_MEMBERS;
 use headwater_mutants::mutant;
 
 use super::{Book, Slot};
 use crate::records::{Charge, NO_SLOT, OTHERS};
 use crate::turn::new_places;
+
+/// Places shift when a firm leaves. So that no entry need be rewritten, each has its charge as of the
+/// seating in which it was stored, and above that the number of that seating.
+#[derive(Clone, Default)]
+pub struct Seatings {
+    /// For each that has ended, what its charges are now.
+    earlier: Vec<[u32; MAX_MEMBERS + 1]>,
+}
+
+const CHARGE_BITS: u32 = 8;
+
+impl Seatings {
+    pub fn stamp(&self, charge: Charge) -> Charge {
+        Charge(charge.0 | (self.earlier.len() as u32) << CHARGE_BITS)
+    }
+
+    pub fn read(&self, stamped: u32) -> Charge {
+        let (seating, charge) = (stamped >> CHARGE_BITS, stamped % (1 << CHARGE_BITS));
+        Charge(self.earlier.get(seating as usize).map_or(charge, |now| now[charge as usize]))
+    }
+
+    fn end(&mut self, moved: impl Fn(u32) -> u32) {
+        self.earlier.push(std::array::from_fn(|charge| charge as u32));
+        self.earlier.iter_mut().flatten().for_each(|charge| *charge = moved(*charge));
+    }
+}
 
 impl Book {
     /// For a book that is about to be loaded.
@@ -13,16 +40,7 @@ impl Book {
         self.members = manifest.funds_keys();
     }
 
-    /// Whether [`Self::reseat`] changes any record. It does not if firms that own nothing join.
-    pub fn is_changed_by(&self, old: &Manifest, new: &Manifest) -> bool {
-        let owns =
-            |key: &_| new.units().iter().any(|unit| self.find_owner(key, unit.asset).is_some());
-        new.funds_keys()
-            .strip_prefix(&old.funds_keys()[..])
-            .is_none_or(|joiners| joiners.iter().any(owns))
-    }
-
-    /// Call at the start of a round, with no image reading records that change.
+    /// Call at the start of a round.
     /// A joiner gives up its leaves, and a leaver gets its own when the round ends.
     pub fn reseat(&mut self, round: u64, old: &Manifest, new: &Manifest) {
         self.members = new.funds_keys();
@@ -35,12 +53,12 @@ impl Book {
                 self.totals.add(owner, owner.total.get().wrapping_neg());
                 owner.member.set(member.map_or(OTHERS, |place| place as u32));
                 self.totals.add(owner, owner.total.get());
-                match (member, owner.leaf.get()) {
+                match (member, self.leaf_to_change(slot).get()) {
                     (None, _) => self.touched.push((slot, 0)),
                     (Some(_), NO_SLOT) => {}
                     (Some(_), leaf) => {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
-                        self.owners.slots[moved].leaf.set(leaf);
+                        self.leaf_to_change(moved).set(leaf);
                         owner.leaf.set(NO_SLOT);
                     }
                 }
@@ -49,7 +67,7 @@ impl Book {
         self.move_charges(&new_places(old, new));
     }
 
-    /// Spends all that is no member's, as a stay has paid it out. No image may be reading the records.
+    /// Spends all that is no member's, as a stay has paid it out.
     pub fn drop_other_owners(&mut self) {
         if mutant("paid-out-entries-stay") {
             return;
@@ -67,7 +85,7 @@ impl Book {
         Vec::from_iter(slots).into_iter().for_each(|slot| self.spend(slot));
     }
 
-    /// A leaver's charges lapse. This is the one step that reads every entry, and a join skips it.
+    /// A leaver's charges lapse.
     fn move_charges(&mut self, places: &[Option<usize>]) {
         if places.iter().enumerate().all(|(was, place)| *place == Some(was)) {
             return;
@@ -79,7 +97,7 @@ impl Book {
         for (charge, count) in (0..).zip(std::mem::replace(&mut self.charges, [0; _])) {
             self.charges[moved(charge) as usize] += count;
         }
-        self.entries.all().for_each(|(_, entry)| entry.charge.set(moved(entry.charge.get())));
+        self.seatings.end(moved);
         for (&sequence, &(open, charge)) in self.offers.all.clone().iter() {
             self.offers.remove(sequence);
             self.offers.insert(sequence, open, moved(charge.into()) as u8);

@@ -33,6 +33,15 @@ impl Book {
         )
     }
 
+    pub fn newest_entry(&self, address: &Address, asset: Asset) -> u64 {
+        let list = self.account(address, asset).map(|account| &account.entries);
+        self.entries.after_cursor(list, None).last().map_or(0, |it| it.link.sequence.get())
+    }
+
+    pub fn last_entry(&self) -> u64 {
+        self.entries.last_sequence()
+    }
+
     pub fn account_balance(&self, account: &Address, asset: Asset) -> (u64, u64) {
         let name =
             self.find_owner(&account.owner, asset).map(|it| (it, account.account.map(|it| it.0)));

@@ -28,6 +28,37 @@ fn is_sub_account(slots: &Slots<AccountRecord>, slot: u32) -> bool {
 }
 
 impl SubAccounts {
+    /// Of some of a loaded book's records.
+    pub fn of(slots: &Slots<AccountRecord>, some: impl Iterator<Item = u32>) -> Self {
+        let mut own = Self::default();
+        for slot in some {
+            let record = &slots[slot];
+            own.add(slots, slot);
+            if record.number.get() != 0 {
+                own.add_to_total(
+                    name_of(record),
+                    (record.balance.get(), record.entries.len.get().into()),
+                );
+            }
+        }
+        own
+    }
+
+    /// Takes in what [`Self::of`] gave for other records.
+    pub fn merge(&mut self, more: Self) {
+        self.run_ends.extend(more.run_ends);
+        more.totals.into_iter().for_each(|(name, total)| self.add_to_total(name, total));
+    }
+
+    /// Both wrap, so that they can be negative.
+    fn add_to_total(&mut self, name: AccountName, (amount, count): (u64, u64)) {
+        let (sum, entries) = self.totals.entry(name).or_default();
+        (*sum, *entries) = (sum.wrapping_add(amount), entries.wrapping_add(count));
+        if *entries == 0 {
+            self.totals.remove(&name);
+        }
+    }
+
     /// Call once the record is in its list.
     pub fn add(&mut self, slots: &Slots<AccountRecord>, slot: u32) {
         let record = &slots[slot];
@@ -59,12 +90,8 @@ impl SubAccounts {
     #[inline]
     pub fn count(&mut self, record: &AccountRecord, amount: u64, sign: i64) {
         if record.number.get() != 0 {
-            let (sum, entries) = self.totals.entry(name_of(record)).or_default();
-            *sum = sum.wrapping_add(amount.wrapping_mul(sign.cast_unsigned()));
-            *entries = entries.wrapping_add_signed(sign);
-            if *entries == 0 {
-                self.totals.remove(&name_of(record));
-            }
+            let sign = sign.cast_unsigned();
+            self.add_to_total(name_of(record), (amount.wrapping_mul(sign), sign));
         }
     }
 

@@ -14,6 +14,7 @@ impl Default for Totals {
 }
 
 impl Totals {
+    #[inline]
     pub fn add(&mut self, owner: &OwnerRecord, amount: u64) {
         let row = self.0.iter().position(|(asset, _)| asset.0 == owner.asset.get()).unwrap_or_else(
             || {

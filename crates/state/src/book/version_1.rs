@@ -12,7 +12,7 @@ use super::load::WRONG_TOTALS;
 use crate::image::{Pieces, damaged};
 use crate::records::{AccountRecord, Charge, EntryRecord, NO_SLOT, OwnerRecord, Record};
 use crate::shared::Slots;
-use crate::table::{Keys, Table};
+use crate::table::Table;
 
 const PIECE_RECORDS: u32 = 2048;
 
@@ -63,13 +63,13 @@ impl Shape {
         pieces: &mut Pieces,
         fill: impl Fn(&T, &Stored<Rest>) -> bool,
     ) -> io::Result<Table<T>> {
-        let (mut slots, mut live) = (Slots::default(), 0);
+        let (mut slots, mut live) = (Slots::expecting(0), 0);
         let wrong_size = || damaged("a piece has the wrong size");
         while slots.len() < self.slots {
             let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
             for _ in 0..PIECE_RECORDS.min(self.slots - slots.len()) {
                 let stored = Stored::deserialize(&mut bytes).map_err(|_| wrong_size())?;
-                let slot = slots.grow();
+                let slot = slots.grow(1);
                 let (record, is_live): (&T, _) = (&slots[slot], stored.sequence != 0);
                 if !self.contains([stored.previous, stored.next])
                     || (is_live && !fill(record, &stored))
@@ -128,7 +128,7 @@ impl Book {
             return Err(damaged(WRONG_TOTALS));
         }
         self.charges[Charge::NONE.0 as usize] = self.entries.len().into();
-        self.entries.build_index(Keys::of(&self.entries, |it| self.hasher.key(&it.id.get())));
+        self.entries.index_by(0, |it| self.hasher.key(&it.id.get()));
         Ok(())
     }
 }

@@ -32,6 +32,11 @@ impl<T: Record> FrozenTable<T> {
         Self { slots, slot_count, newest, gone, steps_taken, parents, starts, order }
     }
 
+    /// The same records, with none of the sorting done.
+    pub fn anew(&self) -> Self {
+        Self::new(self.slots.clone(), self.newest, self.gone.end, self.parents as u32)
+    }
+
     pub fn sorting_steps(&self) -> usize {
         2 * self.slot_count.div_ceil(STEP_SLOTS) as usize
     }

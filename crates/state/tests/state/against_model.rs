@@ -15,7 +15,7 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     let header = state.header();
     assert!(header.conserves_value());
     assert!(model.totals.are_those_of(header));
-    for lane in 0..MEMBERS {
+    for lane in 0..manifest.members.len() {
         let used = state.room_used_by(lane);
         assert_eq!(used.entries as usize, model.entries_charged_to(lane));
         assert_eq!(state.records_left(lane) as usize, model.records_left(lane));
@@ -139,6 +139,36 @@ proptest! {
             step(&mut state, &mut traffic, &manifest);
         }
     }
+}
+
+#[test]
+fn heads_that_go_through_two_stays() {
+    let mut reasons = BTreeSet::new();
+    for seed in 0..12 {
+        let asset = |number, code: &str| HeadAsset {
+            unit: Unit { asset: Asset(number), code: code.into(), decimals: 0 },
+            min_deposit: 1,
+        };
+        let mut manifest = manifest(300, 50).with_assets([asset(2, "EUR"), asset(u32::MAX, "USD")]);
+        let (mut state, mut traffic) =
+            (State::new(&manifest, seed), Traffic::new(&manifest, seed, 9, 8));
+        traffic.last_of_version_2 = seed % 2 * 30;
+        for round in 1..60 {
+            let skipped = step(&mut state, &mut traffic, &manifest).skipped;
+            reasons.extend(skipped.iter().map(|(_, reason)| encode(reason)));
+            if round % 20 == 0 {
+                let gone = Vec::from_iter(
+                    (seed / 2 % 2 + 1 == round / 20).then_some(seed as usize % MEMBERS),
+                );
+                manifest = crate::stays::stay(&mut state, &manifest, &gone).0;
+                traffic.model.stay(&manifest);
+                assert_same_money(&state, &traffic.model, &manifest);
+            }
+        }
+    }
+    assert!(
+        [Invalid::PayeeLeft, Invalid::OwnerLeft].iter().all(|it| reasons.contains(&encode(it)))
+    );
 }
 
 #[test]

@@ -64,6 +64,17 @@ impl Story {
         self.run(|_| {})
     }
 
+    fn split_in_two_lanes(&mut self) {
+        self.run(|inputs| {
+            for (lane, amounts) in [(0, &[1, 4][..]), (1, &[1, 2, 7])] {
+                let outputs = amounts.iter().map(|&it| Output::new(it, address(lane))).collect();
+                let body =
+                    Body::new(vec![EntryId::of_deposit(deposit_id(0), lane.into())], outputs);
+                fill_lane(inputs, lane.into(), &[unsigned(body, [key(lane).public()])]);
+            }
+        });
+    }
+
     fn turn(&mut self) {
         self.announce();
         assert_eq!(self.pass_hidden_headers(), Some(Changing::Retiring));
@@ -106,13 +117,7 @@ fn each_rule_of_the_turn_is_missed_without_it() {
 #[test]
 fn money_and_charges_follow_their_members_through_the_turn() {
     let mut story = Story::new();
-    story.run(|inputs| {
-        for (lane, amounts) in [(0, &[1, 4][..]), (1, &[1, 2, 7])] {
-            let outputs = amounts.iter().map(|&it| Output::new(it, address(lane))).collect();
-            let body = Body::new(vec![EntryId::of_deposit(deposit_id(0), lane.into())], outputs);
-            fill_lane(inputs, lane.into(), &[unsigned(body, [key(lane).public()])]);
-        }
-    });
+    story.split_in_two_lanes();
     story.turn();
     let (state, header) = (&story.state, story.state.header());
     assert_eq!((header.edition(), &header.member_totals[..]), (1, &[10, 20, 70][..]));
@@ -121,6 +126,30 @@ fn money_and_charges_follow_their_members_through_the_turn() {
     assert!(page.belongs_to(&header.other_owners) && header.conserves_value());
     assert_eq!([0, 1, 2].map(|lane| state.room_used_by(lane).entries), [2, 0, 0]);
     assert_eq!(state.records_left(2), 4800 / 16 / 3);
+}
+
+#[test]
+fn images_have_the_charges_of_their_own_round_on_both_sides_of_the_turn() {
+    let [mut still, mut story] = [(); 2].map(|()| Story::new());
+    let [before, during] = [&mut still, &mut story].map(|it| {
+        it.state.image().unwrap().abandon();
+        it.split_in_two_lanes();
+        it.state.parting_image().unwrap()
+    });
+    story.turn();
+    assert_eq!(during.rest(), before.rest());
+
+    let after = story.state.parting_image().unwrap().rest();
+    let mut restored = restore(&story.next, 2, &after).unwrap();
+    assert_eq!([0, 1, 2].map(|lane| restored.room_used_by(lane).entries), [2, 0, 0]);
+    let outputs = [1, 2, 7].map(|amount| Output::new(amount, address(1))).to_vec();
+    let split = Body::new(vec![EntryId::of_deposit(deposit_id(0), 1)], outputs).id();
+    let spent = Vec::from_iter((0..3).map(|at| EntryId::of_output(split, at)));
+    let merge = Body::new(spent, vec![Output::new(10, address(1))]);
+    story.run(|inputs| fill_lane(inputs, 1, &[unsigned(merge, [key(1).public()])]));
+    restored.replay(story.rounds.last().unwrap().inputs.clone());
+    let used = |state: &State| [0, 1, 2].map(|lane| state.room_used_by(lane).entries);
+    assert_eq!([used(&story.state), used(&restored)], [[0; 3]; 2]);
 }
 
 #[test]
@@ -143,8 +172,10 @@ fn the_pages_from_before_the_turn_outlast_it() {
 #[test]
 fn checkpoints_from_both_sides_of_the_turn_lead_to_the_same_state() {
     let (mut story, early) = (Story::new(), image(&mut Story::new().state));
+    let parting = story.state.parting_image().unwrap();
     story.turn();
     assert_eq!(image(&mut story.state), early, "an image outlasts the turn");
+    assert_eq!(parting.rest(), early);
     let mut restored = restore(&story.next, 2, &early).unwrap();
     let recall = |it: &Round| Ok(Recalled::new(it.header.clone(), it.inputs.clone()));
     restored.redo(story.rounds[1..].iter().map(recall)).unwrap();

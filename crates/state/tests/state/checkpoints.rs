@@ -78,6 +78,48 @@ fn images_of_many_pieces_agree() {
     assert!(three_members_agree(7, 5_000, 500) >= 10);
 }
 
+/// Several threads load it, and the runs that they take begin inside an account, among one owner's
+/// accounts and sub-accounts, and among owners.
+#[test]
+fn a_large_image_gives_the_state_that_it_was_made_of() {
+    let manifest = manifest(1 << 20, 1);
+    let (mut first, firm) = (State::new(&manifest, 1), key(0).public());
+    let account = |number| Address::new(firm, Some(made_up_key(number)));
+    let address = |at: u64| match at {
+        ..70_000 => account(0),
+        70_000..110_000 => account(1 + at / 1_000).sub_account(at as u32 % 3),
+        110_000..150_000 => account(1).sub_account(at as u32),
+        _ => Address::owner_only(made_up_key(at % 25_000)),
+    };
+    let entries = Vec::from_iter((0..180_000).map(|at| Entry::new(1 + at, address(at))));
+    let ids = credit(&mut first, entries.clone());
+    let mut again = restore(&manifest, 2, &first.parting_image().unwrap().rest()).unwrap();
+    let spend = |at: usize| {
+        let Entry { amount, address, .. } = entries[at];
+        let body = Body::new(vec![ids[at]], vec![Output::new(amount, account(at as u64 % 5))]);
+        unsigned(body, [address.owner])
+    };
+    let lane = Vec::from_iter((0..ids.len()).step_by(61).chain(32_700..32_800).map(spend));
+    let views = [&mut first, &mut again].map(|state| {
+        let round = replay_lane(state, &lane);
+        let lists = (
+            all_pages(|after| state.entries(&account(0), Asset::COIN, after, 999)),
+            all_pages(|after| state.addresses(&firm, Asset::COIN, after, 999)),
+            all_pages(|after| state.accounts(&firm, Asset::COIN, after, 7)),
+        );
+        let totals = (0..120).map(|it| state.account_balance(&account(it), Asset::COIN));
+        (
+            round,
+            lists,
+            Vec::from_iter(totals),
+            state.room_used_by(0),
+            state.parting_image().unwrap().rest(),
+        )
+    });
+    assert!(views[0].0.header.transfer_count > 3_000 && views[0].4.len() > 100);
+    assert!(views[0] == views[1]);
+}
+
 /// Each round spends some entries of every age, pays new owners and empties old ones. So slots are
 /// freed and used again before, between and during the steps that sort.
 #[test]
@@ -117,6 +159,49 @@ fn an_image_that_another_thread_lists_during_rounds_is_that_of_its_own_round() {
         states.iter_mut().for_each(|state| _ = propose(state, [written; MEMBERS]));
         compared += 1;
     }
+}
+
+/// One member lists its checkpoints slowly, and parting images beside and between them.
+#[test]
+fn a_parting_image_leads_to_the_same_rounds_and_checkpoints_and_spoils_none() {
+    let (manifest, mut rng) = (manifest(1 << 20, 4_000), StdRng::seed_from_u64(1));
+    let [mut prompt, mut slow] = [1, 2].map(|seed| State::new(&manifest, seed));
+    let mut traffic = Traffic::new(&manifest, 1, 5_000, 500);
+    let (mut rounds, mut checkpoints) = (Vec::new(), std::collections::BTreeMap::new());
+    let (mut listed, mut parting, mut kinds) = (Vec::new(), None, [0; 2]);
+    for _ in 0..120 {
+        let (inputs, _) = traffic.next_round(&prompt);
+        rounds.push(prompt.replay(inputs.clone()));
+        assert_eq!(Some(&slow.replay(inputs)), rounds.last());
+        if let Some(number) = frozen(&prompt) {
+            checkpoints.insert(number, image(&mut prompt));
+            listed.clear();
+        }
+        if let Some(image) = slow.image().cloned() {
+            (0..4).for_each(|_| _ = image.step(&mut listed));
+            assert!(checkpoints[&image.number].starts_with(&listed));
+        }
+        if parting.is_none() && rng.random_bool(0.5) {
+            parting = slow.parting_image().map(|image| (image, 0, Vec::new()));
+        }
+        let Some((image, steps, pieces)) = &mut parting else { continue };
+        let taken = (0..3).filter(|_| image.step(pieces)).count();
+        *steps += taken;
+        if *steps == image.steps {
+            let mut heir = restore(&manifest, 3, pieces).unwrap();
+            heir.freeze_if_due();
+            kinds[usize::from(frozen(&heir).is_some())] += 1;
+            for round in rounds.iter().filter(|it| it.header.number >= image.number) {
+                if round.header.number > image.number {
+                    assert_eq!(&heir.replay(round.inputs.clone()), round);
+                }
+                let own = heir.image().map(|it| it.rest());
+                assert!(own.as_ref() == checkpoints.get(&round.header.number));
+            }
+        }
+        parting.take_if(|(image, steps, _)| taken == 0 || *steps == image.steps);
+    }
+    assert!(kinds.iter().all(|count| *count > 0), "{kinds:?}");
 }
 
 #[test]

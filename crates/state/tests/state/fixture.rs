@@ -51,7 +51,12 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
         proposals: Proposals::default(),
     };
     let parcel = Parcel { seal, signature: Default::default(), chunks: Vec::new() };
-    RoundInputs { number, parcels: vec![parcel; MEMBERS], events: Vec::new(), forged: Vec::new() }
+    RoundInputs {
+        number,
+        parcels: vec![parcel; header.member_totals.len()],
+        events: Vec::new(),
+        forged: Vec::new(),
+    }
 }
 
 pub fn sealed_in(version: SealVersion, mut inputs: RoundInputs) -> RoundInputs {

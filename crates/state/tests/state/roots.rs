@@ -2,15 +2,56 @@
 
 use headwater_format::*;
 use headwater_mutants::with_mutant;
-use headwater_state::{Recalled, State};
+use headwater_state::{Logged, Recalled, State};
 use proptest::prelude::*;
 
 use crate::against_model::assert_same_money;
 use crate::fixture::*;
 use crate::traffic::Traffic;
 
+fn logged(Round { header, inputs, results }: &Round) -> Logged {
+    let skipped = results.skipped.iter().map(|(position, _)| *position).collect();
+    Logged { header: header.clone(), inputs: inputs.clone(), skipped }
+}
+
+/// In runs of a few. Every third round comes as a stand-in does, with no word of what it skipped.
 fn redo(state: &mut State, rounds: &[Round]) -> std::io::Result<()> {
-    state.redo(rounds.iter().map(|it| Ok(Recalled::new(it.header.clone(), it.inputs.clone()))))
+    let logged = |round: &Round| match round.header.number % 3 {
+        0 => Logged { skipped: Vec::new(), ..logged(round) },
+        _ => logged(round),
+    };
+    let runs = rounds.chunks(7).map(|run| Recalled::all(run.iter().map(logged).collect()));
+    state.redo(runs.flatten().map(Ok))
+}
+
+fn redone_carries_on(seed: u64, owners: u64, size: usize, stretch: usize) {
+    let manifest = manifest(1 << 20, 30);
+    let [mut first, mut again] = [1, 2].map(|it| State::new(&manifest, seed ^ it));
+    let mut traffic = Traffic::new(&manifest, seed, owners, size);
+    traffic.last_of_version_2 = seed % 3 * 15;
+    while first.header().number < 70 {
+        let run = |_| {
+            traffic.merging = first.header().number % 40 >= 32;
+            first.replay(traffic.next_round(&first).0)
+        };
+        let rounds = Vec::from_iter((0..stretch).map(run));
+        redo(&mut again, &rounds).unwrap();
+        assert_same_money(&again, &traffic.model, &manifest);
+        assert!(are_found_alike([&again, &first], &rounds));
+        assert!(image(&mut again) == image(&mut first));
+        let (inputs, _) = traffic.next_round(&first);
+        assert_eq!(again.replay(inputs.clone()), first.replay(inputs));
+    }
+}
+
+/// Every input and output that the rounds name.
+fn are_found_alike([one, other]: [&State; 2], rounds: &[Round]) -> bool {
+    let transfers = rounds.iter().flat_map(|it| it.inputs.transfers()).flat_map(decode::<Transfer>);
+    let mut ids = transfers.flat_map(|Transfer { body, .. }| {
+        let id = body.id();
+        (0..body.outputs.len()).map(move |index| EntryId::of_output(id, index)).chain(body.inputs)
+    });
+    ids.all(|id| one.entry(&id) == other.entry(&id))
 }
 
 proptest! {
@@ -20,22 +61,14 @@ proptest! {
     fn a_state_that_redoes_rounds_carries_on_like_one_that_ran_them(
         seed: u64, owners in 0..40u64, stretch in 1..30usize,
     ) {
-        let manifest = manifest(1 << 20, 30);
-        let [mut first, mut again] = [1, 2].map(|it| State::new(&manifest, seed ^ it));
-        let mut traffic = Traffic::new(&manifest, seed, owners, 8);
-        traffic.last_of_version_2 = seed % 3 * 15;
-        while first.header().number < 70 {
-            let run = |_| {
-                traffic.merging = first.header().number % 40 >= 32;
-                first.replay(traffic.next_round(&first).0)
-            };
-            redo(&mut again, &(0..stretch).map(run).collect::<Vec<_>>()).unwrap();
-            assert_same_money(&again, &traffic.model, &manifest);
-            assert!(image(&mut again) == image(&mut first));
-            let (inputs, _) = traffic.next_round(&first);
-            assert_eq!(again.replay(inputs.clone()), first.replay(inputs));
-        }
+        redone_carries_on(seed, owners, 8, stretch);
     }
+}
+
+/// A second thread then keeps the index, several runs ahead.
+#[test]
+fn so_does_one_that_redoes_heavy_rounds() {
+    (0..3).for_each(|seed| redone_carries_on(seed, 300, 300, 35));
 }
 
 /// A deposit, and a round in which each of its entries goes to a new owner.
@@ -85,11 +118,42 @@ fn a_log_that_does_not_lead_to_its_own_headers_is_refused() {
 
 #[test]
 fn a_heavy_rounds_header_names_all_that_it_applied() {
-    let [_, Round { header, inputs, results }] = payments(&manifest(1 << 20, 1), 2_000);
-    let transfers: Vec<Transfer> = inputs.transfers().map(|it| decode(it).unwrap()).collect();
-    let witnesses = transfers.iter().map(|it| &it.witnesses[..]);
-    let mut expected = Header { transfer_count: 2_000, ..header.clone() };
-    let record = record_hash(&[], &results.debits, witnesses);
-    expected.set_roots(header.root_over(results.applied_ids()), record);
-    assert_eq!((header, results.debits.len()), (expected, 2_000));
+    // Its ids are hashed in runs of 2,048.
+    for count in [2_000, 2_048, 2_049, 7_000] {
+        let [_, Round { header, inputs, results }] = payments(&manifest(1 << 20, 1), count);
+        let transfers: Vec<Transfer> = inputs.transfers().map(|it| decode(it).unwrap()).collect();
+        let witnesses = transfers.iter().map(|it| &it.witnesses[..]);
+        let mut expected = Header { transfer_count: count as u32, ..header.clone() };
+        let record = record_hash(&[], &results.debits, witnesses);
+        expected.set_roots(header.root_over(results.applied_ids()), record);
+        assert_eq!((header, results.debits.len()), (expected, count));
+    }
+}
+
+#[test]
+fn a_wrong_list_of_skipped_transfers_is_refused_or_changes_nothing() {
+    let manifest = manifest(1 << 20, 1 << 20);
+    let (mut first, from) = (State::new(&manifest, 0), Address::owner_only(made_up_key(0)));
+    let mut inputs = empty_round(first.header(), 1);
+    inputs.events.push(absorbed(1, 0, vec![Entry::new(1, from); 2]));
+    let deposit = first.replay(inputs);
+    let pay = |(index, to)| {
+        let output = Output::new(1, Address::new(from.owner, Some(made_up_key(to))));
+        unsigned(
+            Body::new(vec![EntryId::of_deposit(deposit_id(0), index)], vec![output]),
+            [from.owner],
+        )
+    };
+    let round = replay_lane(&mut first, &[(0, 1), (0, 2), (1, 3)].map(pay));
+    assert_eq!(logged(&round).skipped, [1]);
+    let (rounds, lists) = ([deposit, round], [&[][..], &[0], &[1], &[2], &[7], &[0, 1]]);
+    let outcome = |skipped: &[u32]| {
+        let (mut again, skipped) = (State::new(&manifest, 1), skipped.to_vec());
+        let logged = vec![logged(&rounds[0]), Logged { skipped, ..logged(&rounds[1]) }];
+        let redone = again.redo(Recalled::all(logged).into_iter().map(Ok));
+        redone.ok().map(|()| are_found_alike([&again, &first], &rounds))
+    };
+    assert_eq!(lists.map(outcome), [Some(true), None, Some(true), None, None, Some(true)]);
+    assert_eq!(with_mutant("redo-any-verdict", || outcome(&[2])), Some(Some(false)));
+    assert_ne!(with_mutant("redo-deposits-as-moves", || outcome(&[1])), Some(Some(true)));
 }

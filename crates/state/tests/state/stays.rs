@@ -85,7 +85,7 @@ fn next_life(manifest: &Manifest, last: &Header, gone: &[usize]) -> (Manifest, H
     (next.clone().after(manifest), last.first_of_life(manifest, &next))
 }
 
-fn stay(state: &mut State, manifest: &Manifest, gone: &[usize]) -> (Manifest, Vec<Round>) {
+pub fn stay(state: &mut State, manifest: &Manifest, gone: &[usize]) -> (Manifest, Vec<Round>) {
     let (next, first) = next_life(manifest, state.header(), gone);
     assert_eq!(state.derive(), None);
     state.learn(&next.clone().into());
@@ -102,7 +102,6 @@ fn after_the_stay() -> State {
 
 fn run(state: &mut State, transfers: &[Vec<u8>], events: Vec<HeadEvent>) -> Round {
     let mut inputs = RoundInputs { events, ..empty_round(state.header(), 9) };
-    inputs.parcels.truncate(state.header().member_totals.len());
     fill_lane(&mut inputs, 0, transfers);
     state.replay(inputs)
 }
@@ -249,4 +248,22 @@ fn checkpoints_the_log_and_history_all_lead_through_a_stay() {
     let dead = [link(&late, GONE, &[], vec![])];
     assert_eq!(run(&mut late, &dead, vec![]), run(&mut state, &dead, vec![]));
     assert_eq!(late.header().transfer_count, 0);
+}
+
+#[test]
+fn what_a_stay_has_paid_out_is_not_found_after_a_restart() {
+    let (mut state, mut rounds) = before_the_stay();
+    let ids = Vec::from_iter((0..4).map(|index| EntryId::of_deposit(deposit_id(1), index)));
+    let before = ids.iter().filter_map(|id| state.entry(id)).count();
+    let (next, derived) = stay(&mut state, &first_manifest(), &[GONE.into()]);
+    assert!(ids.iter().filter_map(|id| state.entry(id)).count() < before);
+    rounds.extend(derived);
+    let finds_the_same = || {
+        let mut again = State::new(&next, 2);
+        let recall = |it: &Round| Ok(Recalled::new(it.header.clone(), it.inputs.clone()));
+        again.redo(rounds.iter().map(recall)).unwrap();
+        ids.iter().all(|id| again.entry(id) == state.entry(id))
+    };
+    assert!(finds_the_same());
+    assert_eq!(with_mutant("redo-a-stay-as-moves", finds_the_same), Some(false));
 }

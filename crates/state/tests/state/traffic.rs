@@ -82,7 +82,7 @@ impl Traffic {
             self.model.offers.iter().map(|(id, it)| (*id, self.model.entries[id], *it)).collect();
         self.is_trading = !is_old;
         let agrees_on_checkpoint = self.rng.random_bool(0.3);
-        for member in 0..MEMBERS {
+        for member in 0..inputs.parcels.len() {
             let count = self.rng.random_range(0..=self.size);
             let lane: Vec<_> = (0..count)
                 .map(|_| self.transfer(&mut coins, &mut records, header.head, height))

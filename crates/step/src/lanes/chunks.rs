@@ -58,6 +58,7 @@ struct Stored {
 struct UnderCheck {
     sender: usize,
     weight: usize,
+    has_job: bool,
 }
 
 #[derive(Clone, Default)]
@@ -206,13 +207,17 @@ impl Chunks {
         self.unchecked_transfers
     }
 
+    pub fn awaits_job(&self, id: ChunkId) -> bool {
+        self.under_check.get(&id).is_some_and(|it| !it.has_job)
+    }
+
     pub fn weight_under_check(&self, sender: usize) -> usize {
         self.loads[sender].under_check
     }
 
     fn begin_check(&mut self, id: ChunkId, sender: usize) {
         let weight = self.weight(id);
-        self.under_check.insert(id, UnderCheck { sender, weight });
+        self.under_check.insert(id, UnderCheck { sender, weight, has_job: false });
         self.loads[sender].under_check += weight;
         self.unchecked.push(id);
         self.unchecked_transfers += self.transfers(id);
@@ -227,12 +232,14 @@ impl Chunks {
                 self.end_check(id);
                 continue;
             };
-            let UnderCheck { sender, weight } = self.under_check[&id];
+            let check = self.under_check.get_mut(&id).expect("it has waited for its check");
+            let UnderCheck { sender, weight, .. } = *check;
             if self.loads[sender].handed_out >= MAX_WEIGHT_UNDER_CHECK {
                 self.deferred_transfers += chunk.count();
                 self.unchecked.push(id);
                 continue;
             }
+            check.has_job = true;
             self.loads[sender].handed_out += weight;
             let forgeries = self.loads[announced.map_or(sender, |it| it.0.author)].forgeries;
             let announced = announced.map(|it| it.1);
@@ -248,7 +255,7 @@ impl Chunks {
     }
 
     pub fn on_checked(&mut self, id: ChunkId, checked: Option<CheckedChunk>) -> Option<Mismatch> {
-        let UnderCheck { sender, weight } = self.end_check(id);
+        let UnderCheck { sender, weight, .. } = self.end_check(id);
         self.loads[sender].handed_out -= weight;
         self.unchecked_transfers += std::mem::take(&mut self.deferred_transfers);
         let stored = self.stored.get_mut(&id)?;

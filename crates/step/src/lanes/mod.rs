@@ -30,6 +30,7 @@ use self::routes::{Route, Routes};
 pub use self::sending::SLICE_BYTES;
 use self::sending::Sending;
 use crate::checks::{CheckedChunk, ChunkId};
+use crate::headway::{Coming, Headway};
 use crate::message::{Announced, Offence, Slice};
 use crate::pacing::{Demand, Pacer};
 use crate::ports::{Effect, Out, Peers};
@@ -38,6 +39,10 @@ use crate::votes::{Ready, Tally};
 
 /// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
 const BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 4;
+/// Likewise once its last seal is some time ago. That is about a hundred transfers.
+const AGED_BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 32;
+/// A parcel ends where the next chunk does not fit, so a full one may weigh no more than this.
+const FULL_WEIGHT: usize = MAX_PARCEL_BYTES * 7 / 8;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
 /// Any more transfers are checked sooner by two threads than by one.
@@ -88,6 +93,7 @@ pub struct Lanes {
     sending: Sending,
     receiving: Receiving,
     pacer: Pacer,
+    headway: Headway,
     round_size: RoundSize,
     /// This member has sealed every round up to here.
     sealed: u64,
@@ -111,6 +117,7 @@ impl Lanes {
             sending: Sending::new(seat.me),
             receiving: Receiving::new(seat.me, members),
             pacer: Pacer::new(members, seat.tick_us),
+            headway: Headway::default(),
             round_size: RoundSize::default(),
             sealed: 0,
             run_began_us: None,
@@ -221,12 +228,13 @@ impl Lanes {
         self.sending.clear();
         self.lanes.fill(Lane::default());
         self.own_chunks.clear();
-        (self.sealed, self.run_began_us) = (0, None);
+        (self.sealed, self.run_began_us, self.headway) = (0, None, Headway::default());
     }
 
     /// Certified rounds are fetched whole. Keeping parcels of them would let a liar fill memory.
     pub fn drop_past_rounds(&mut self, executed: u64, certified: u64) {
         self.parcels.drop_rounds_through(executed.max(certified));
+        self.headway.on_certified(certified);
         self.sending.on_certified(if mutant("owe-only-until-executed") {
             executed
         } else {
@@ -381,13 +389,17 @@ impl Lanes {
         chunks.into_iter().filter_map(offence).collect()
     }
 
-    /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
+    /// Hands out peers' chunks, in batches as large as the rounds after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut impl Out) {
         let waiting = self.parcels.chunks.unchecked_transfers();
         let usual = self.round_size.handout(BATCHES_PER_ROUND);
-        let is_urgent = self.parcels.seals(executed + 1).is_some()
+        if waiting == 0 {
+            return;
+        }
+        // The second may be queued behind the first while that runs.
+        let is_urgent = (1..=2).any(|it| self.parcels.lacks_only_checks(executed + it))
             || self.lanes.iter().any(|it| it.is_reading_paused);
-        if waiting == 0 || (waiting < usual && !is_urgent) {
+        if waiting < usual && !is_urgent {
             return;
         }
         let unchecked = self.parcels.chunks.take_unchecked();
@@ -432,20 +444,26 @@ impl Lanes {
         if round > votes.holds.saved() + MAX_OPEN_ROUNDS && !mutant("seal-past-the-open-rounds") {
             return false;
         }
-        // A peer that has sealed past it keeps no step, and would wait a whole one for each round.
-        if round < self.parcels.highest_round() {
-            return true;
-        }
-        let is_begun = round == self.parcels.highest_round();
-        let demand = match self.parcels.tail_weight(self.seat.me) {
+        let highest = self.parcels.highest_round();
+        let (is_begun, own) = (round <= highest, self.parcels.tail_weight(self.seat.me));
+        let heaviest = own.max(self.parcels.heaviest_parcel(round));
+        let may_age = own >= AGED_BACKLOG_WEIGHT && !mutant("let-a-round-gather-the-queue");
+        let demand = match heaviest {
             BACKLOG_WEIGHT.. => Demand::Backlog,
-            _ if self.parcels.heaviest_parcel(round) >= BACKLOG_WEIGHT => Demand::Backlog,
+            _ if may_age && out.reached_or_wake(self.pacer.backlog_at_us()) => Demand::Backlog,
             _ if is_begun => Demand::Begun,
-            0 if !has_news => Demand::Nothing,
+            _ if own == 0 && !has_news => Demand::Nothing,
             _ => Demand::News,
         };
-        let due_us = self.pacer.due_us(round, votes.signed(ready), demand);
-        due_us.is_some_and(|due_us| out.reached_or_wake(due_us))
+        // A peer that has sealed past it keeps no step, and would wait a whole one for each round.
+        let due_us = match round < highest {
+            true => Some(0),
+            false => self.pacer.due_us(round, votes.signed(ready), demand),
+        };
+        let coming = Coming { round, is_begun, is_full: heaviest >= FULL_WEIGHT };
+        let earliest_us = || self.headway.earliest_us(coming, self.pacer.delay());
+        mutant("seal-without-pause")
+            || due_us.is_some_and(|due_us| out.reached_or_wake(due_us.max(earliest_us())))
     }
 
     pub fn seal(
@@ -472,6 +490,7 @@ impl Lanes {
         let (me, signature) = (*me, votes.beat(Some(seal.clone()), ready, links, out));
         (self.sealed, self.lanes[me].said) = (round, statement);
         self.pacer.on_own_seal(out.now_us());
+        self.headway.on_sealed(round, out.now_us());
         self.note_traffic(&seal, votes);
         self.parcels.seal_tail(me, seal, signature).expect("its own parcel fits");
         if let Some(&last) = self.parcels.chunk_ids(round, me).last() {

@@ -198,6 +198,14 @@ impl Parcels {
         Some(parcels.iter().flatten().map(|sealed| &sealed.seal))
     }
 
+    /// Whether all of `round` is in, and some of it has yet to be handed out for checking.
+    pub fn lacks_only_checks(&self, round: u64) -> bool {
+        let mut ids = (0..self.tails.len()).flat_map(|member| self.chunk_ids(round, member));
+        self.seals(round).is_some()
+            && ids.clone().all(|&id| self.chunks.has_bytes(id))
+            && (ids.any(|&id| self.chunks.awaits_job(id)) || mutant("hurry-later-rounds-chunks"))
+    }
+
     /// Whether all of `round` is in and checked. The error names a member whose chunks are not
     /// those that it sealed; that parcel is dropped.
     pub fn is_whole(&mut self, round: u64) -> Result<bool, usize> {

@@ -28,6 +28,10 @@ impl RoundSize {
         self.0 == 0
     }
 
+    pub fn is_below(self, transfers: usize) -> bool {
+        self.0 < transfers
+    }
+
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
         transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS

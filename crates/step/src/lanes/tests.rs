@@ -1,6 +1,7 @@
 //! The routes and the limits of heavy lanes, which the simulator's small worlds do not reach.
 
-use headwater_format::Hash;
+use headwater_format::{Hash, Signature};
+use headwater_mutants::with_mutant;
 
 use super::*;
 use crate::message::Message;
@@ -159,6 +160,31 @@ fn a_member_that_was_paused_does_not_take_its_relays_for_late() {
     }
     assert_eq!(rig.poll(5_060_000), [(vec![AUTHOR as u64], Message::Want(vec![1]))]);
     assert_eq!(rig.poll(9_000_000), []);
+}
+
+#[test]
+fn a_few_transfers_get_a_job_only_once_they_are_all_that_their_round_lacks() {
+    let handed_out = || {
+        let (mut rig, chunk) = (rig(2), chunk(100));
+        let seal = |rig: &mut Rig, member, chunks| {
+            let (version, proposals) = (SealVersion::V3(<_>::default()), Proposals::default());
+            let seal = Seal { round: 1, version, chunks, clock_ms: 0, final_height: 0, proposals };
+            rig.lanes.parcels.seal_tail(member, seal, Signature::default().into()).unwrap();
+        };
+        let check = |rig: &mut Rig| {
+            rig.lanes.check_chunks(0, &mut rig.out);
+            std::mem::take(&mut rig.out.effects).len()
+        };
+        (1..=3).for_each(|number| rig.announce(AUTHOR, number, &chunk));
+        seal(&mut rig, 0, Vec::new());
+        seal(&mut rig, AUTHOR, vec![chunk.hash(); 2]);
+        [1, 2, 3].map(|number| {
+            rig.deliver(AUTHOR, number, &chunk);
+            check(&mut rig)
+        })
+    };
+    assert_eq!(handed_out(), [0, 1, 0]);
+    assert_eq!(with_mutant("hurry-later-rounds-chunks", handed_out), Some([0, 1, 1]));
 }
 
 #[test]

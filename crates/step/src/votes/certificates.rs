@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::{Certificate, DepositId, Hash};
+use headwater_format::{Certificate, DepositId, Hash, Header};
 use headwater_mutants::mutant;
 
 use crate::message::MAX_LISTED_CERTIFICATES;
@@ -111,6 +111,11 @@ impl Certificates {
         self.unsaved.iter().find(|(it, ..)| it.number() == number).map(|(.., hash)| *hash)
     }
 
+    /// If it is an unsaved certificate's.
+    pub(super) fn hash_of(&self, header: &Header) -> Option<Hash> {
+        self.unsaved.iter().rfind(|(it, ..)| it.header == *header).map(|(.., hash)| *hash)
+    }
+
     pub(super) fn is_best_durable(&self, out: &impl Out) -> bool {
         out.is_durable(self.learned_at)
     }
@@ -178,6 +183,7 @@ impl Certificates {
     pub(super) fn add_certified(
         &mut self,
         certificate: &Arc<Certificate>,
+        hash: Hash,
         approved: Option<Vec<DepositId>>,
         logged_at: LogPosition,
     ) -> bool {
@@ -190,9 +196,7 @@ impl Certificates {
         }
         match number {
             0 => self.first = Some(certificate.clone()),
-            _ => {
-                self.unsaved.push_back((certificate.clone(), logged_at, certificate.header.hash()))
-            }
+            _ => self.unsaved.push_back((certificate.clone(), logged_at, hash)),
         }
         // Only while catching up do this many wait, and those were saved long ago.
         if self.unsaved.len() > MAX_LISTED_CERTIFICATES {

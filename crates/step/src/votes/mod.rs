@@ -27,7 +27,8 @@ use crate::ports::{Effect, LogPosition, Out, Peers, Record};
 use crate::seat::Seat;
 
 /// The step's sync waits for the check of its last votes, so the others are checked before those come.
-const VOTES_IN_A_BATCH: usize = 4;
+/// With AVX-512, fewer would be checked singly, or cost as much as these.
+const VOTES_IN_A_BATCH: usize = 8;
 
 /// A certificate has another header for a round than this member's log, which must give way.
 pub struct Outranked {
@@ -204,8 +205,9 @@ impl Tally {
         out: &mut impl Out,
     ) {
         let logged_at = out.append(Record::Certified(certificate.clone()));
+        let hash = self.hash_of(&certificate.header);
         let (has_signed, approved) = self.signing.on_certified(certificate.number());
-        let is_best = self.certificates.add_certified(&certificate, approved, logged_at);
+        let is_best = self.certificates.add_certified(&certificate, hash, approved, logged_at);
         // An earlier process signed it, and peers that forgot that signature would wait for ever.
         if is_best && (is_closing || !has_signed) {
             links.broadcast(Message::Certificates(vec![certificate]), out);
@@ -257,6 +259,13 @@ impl Tally {
         self.holds.is_owed_by(peer, wanted, |number| self.own_hash(number))
     }
 
+    /// Hashing a header takes some fifty hashes, and those of open rounds are known.
+    pub fn hash_of(&self, header: &Header) -> Hash {
+        let is_own = self.signing.own_header(header.number) == Some(header);
+        let own = self.signing.own_hash(header.number).filter(|_| is_own);
+        own.or_else(|| self.certificates.hash_of(header)).unwrap_or_else(|| header.hash())
+    }
+
     /// Of a header above the saved snapshot.
     fn own_hash(&self, number: u64) -> Option<Hash> {
         self.certificates.unsaved_hash(number).or(self.signing.own_hash(number))
@@ -268,7 +277,7 @@ impl Tally {
         let own_hash = |number| self.own_hash(number);
         let oldest = self.certificates.oldest_unsaved().unwrap_or(self.holds.saved() + 1);
         let is_due = || {
-            self.signing.ballots().count() >= VOTES_IN_A_BATCH
+            self.signing.unchecked() >= VOTES_IN_A_BATCH
                 || self.signing.has_full_set()
                 || self.holds.has_full_set(oldest, own_hash)
         };

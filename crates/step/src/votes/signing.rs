@@ -51,6 +51,12 @@ struct Received {
     unchecked: Option<Claim>,
 }
 
+impl Received {
+    fn is_checked(&self) -> bool {
+        self.unchecked.is_none()
+    }
+}
+
 impl Uncertified {
     fn new(header: Header) -> Self {
         let hash = header.hash();
@@ -223,11 +229,10 @@ impl Signing {
     pub(super) fn assemble(&self) -> Option<Arc<Certificate>> {
         let round = self.rounds.front()?;
         let (own, all) = (round.own_signature?, self.received.get(&round.header.number)?);
-        let signature = |(member, received): (usize, &Option<Received>)| match received {
-            Some(Received { signature, unchecked: None, .. }) => Some(*signature),
-            _ => (member == self.seat.me).then_some(own),
-        };
-        let signatures = all.iter().enumerate().map(signature).collect::<Option<_>>()?;
+        if !self.seat.peers().all(|peer| all[peer].as_ref().is_some_and(Received::is_checked)) {
+            return None;
+        }
+        let signatures = all.iter().map(|it| it.as_ref().map_or(own, |it| it.signature)).collect();
         let (header, unpaid) = (round.header.clone(), round.unpaid.clone());
         Some(Arc::new(Certificate { header, signatures, unpaid }))
     }
@@ -249,6 +254,10 @@ impl Signing {
             self.seat.peers().all(|peer| all[peer].is_some())
                 && all.iter().flatten().any(|it| it.unchecked.is_some())
         })
+    }
+
+    pub(super) fn unchecked(&self) -> usize {
+        self.received.values().flatten().flatten().filter(|it| !it.is_checked()).count()
     }
 
     pub(super) fn ballots(&self) -> impl Iterator<Item = Ballot> {

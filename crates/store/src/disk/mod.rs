@@ -56,11 +56,22 @@ pub trait DiskFile: Send + Sync {
         self.write_at(offset, blocks.as_ref())
     }
 
+    /// So many bytes from a multiple of a block on. The system's cache gives them if it has them, and
+    /// else is passed by.
+    fn read_blocks(&self, offset: u64, length: usize) -> io::Result<Aligned> {
+        let mut blocks = Aligned::zeros(length);
+        self.read_at(offset, &mut blocks.as_mut()[..length]).map(|()| blocks)
+    }
+
     /// A handle for [`Aligned`] writes, each of which is durable when it ends. Only the first call
     /// touches the disk.
     fn durable_handle(&self) -> Option<Arc<File>> {
         None
     }
+
+    /// Makes it at least this long, with blocks that read as zeros and have yet to be written. It is
+    /// only advice.
+    fn reserve(&self, _size: u64) {}
 
     /// Says that it will not be read soon, so the system may reuse the memory that holds it.
     fn uncache(&self) {}

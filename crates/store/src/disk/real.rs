@@ -233,6 +233,12 @@ impl RealFile {
             .ok()
     }
 
+    fn is_cached(&self, offset: u64) -> bool {
+        let (mut byte, flags) = ([0], rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut byte)], offset, flags)
+            .is_ok()
+    }
+
     pub fn for_reading(path: &Path, refusal: io::Error) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Self::new(File::open(path)?, Some(refusal))))
     }
@@ -268,6 +274,17 @@ impl DiskFile for RealFile {
         }
     }
 
+    fn read_blocks(&self, offset: u64, length: usize) -> io::Result<Aligned> {
+        let mut blocks = Aligned::zeros(length);
+        let direct = self.direct.get_or_init(|| self.open_direct(0)).as_ref();
+        let direct = direct.filter(|_| !self.is_cached(offset + length as u64 / 2));
+        let read = direct.and_then(|file| file.read_at(blocks.as_mut(), offset).ok());
+        if read.is_none_or(|read| read < length) {
+            self.read_at(offset, &mut blocks.as_mut()[..length])?;
+        }
+        Ok(blocks)
+    }
+
     fn durable_handle(&self) -> Option<Arc<File>> {
         // See `await_late_writes`.
         let lock = lock_of_writer(libc::F_RDLCK);
@@ -282,6 +299,11 @@ impl DiskFile for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.writable()?.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn reserve(&self, size: u64) {
+        let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size);
     }
 
     #[cfg(target_os = "linux")]

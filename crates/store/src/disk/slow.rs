@@ -138,6 +138,14 @@ impl DiskFile for SlowFile {
         held.changes.read_at(offset, buffer, self.inner.size()?, read_synced)
     }
 
+    fn read_blocks(&self, offset: u64, length: usize) -> io::Result<Aligned> {
+        let is_synced = self.held.lock().changes.0.is_empty();
+        match is_synced {
+            true => self.inner.read_blocks(offset, length),
+            false => Ok(Aligned::padded(&self.read_vec(offset, length)?)),
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.hold(Change::Write { offset, bytes: bytes.to_vec() })
     }
@@ -162,6 +170,10 @@ impl DiskFile for SlowFile {
         self.delay.wait();
         self.write_through(&mut self.held.lock())?;
         self.inner.sync()
+    }
+
+    fn reserve(&self, size: u64) {
+        self.inner.reserve(size);
     }
 
     fn uncache(&self) {

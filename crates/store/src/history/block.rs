@@ -14,6 +14,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::kept::KeptRound;
 use super::zstd_frame;
 use crate::damaged;
+use crate::packing::{LEVEL, LINK_SHARE};
 
 pub const SLICE_TRANSFERS: usize = 128;
 /// A round has under 100,000 transfers.
@@ -24,8 +25,6 @@ pub const ROUND_LIMIT: u64 = u64::MAX >> SLICE_BITS;
 const BLOCK_BYTES: usize = 128 << 10;
 /// A block, and one more slice of the largest transfers and the most events.
 const MAX_BLOCK_BYTES: u64 = 16 << 20;
-/// Repeats are all that can be saved: the rest is hashes, keys and signatures.
-const COMPRESSION_LEVEL: i32 = -7;
 /// A full block of so few slices is nearly all transfers, and a sign of heavy traffic.
 const HEAVY_SLICES: usize = 4;
 
@@ -234,6 +233,9 @@ pub struct Packer {
     /// How many `open` has, and where in it repeats may start.
     slices: usize,
     starts: Vec<u32>,
+    /// How many transfers it has, and how many of those are links.
+    transfers: usize,
+    links: usize,
     compressor: Option<Compressor<'static>>,
     packed: Vec<Packed>,
 }
@@ -256,8 +258,10 @@ impl Packer {
             }
             let transfers = slices.next().unwrap_or_default();
             (transfers.len() as u32).serialize(&mut self.open)?;
-            transfers.iter().try_for_each(|it| it.write(&mut self.open, &mut self.starts))?;
-            self.slices += 1;
+            for transfer in transfers {
+                self.links += usize::from(transfer.write(&mut self.open, &mut self.starts)?);
+            }
+            (self.slices, self.transfers) = (self.slices + 1, self.transfers + transfers.len());
             let length = ((self.open.len() - start) as u32).to_le_bytes();
             self.open[start - length.len()..start].copy_from_slice(&length);
             if self.open.len() >= BLOCK_BYTES {
@@ -281,10 +285,12 @@ impl Packer {
 
     fn end_block(&mut self) -> io::Result<()> {
         let is_heavy = self.slices <= HEAVY_SLICES && self.open.len() >= BLOCK_BYTES;
+        // Links repeat much that `starts` do not point at.
+        let is_plain = self.links * LINK_SHARE <= self.transfers;
         let mut bytes = match &mut self.compressor {
-            _ if is_heavy => zstd_frame::write(&self.open, &self.starts),
+            _ if is_heavy && is_plain => zstd_frame::write(&self.open, &self.starts),
             Some(compressor) => compressor.compress(&self.open)?,
-            none => none.insert(Compressor::new(COMPRESSION_LEVEL)?).compress(&self.open)?,
+            none => none.insert(Compressor::new(LEVEL)?).compress(&self.open)?,
         };
         debug_assert!(Block::unpack(&bytes).is_ok_and(|block| block.0 == self.open));
         bytes.shrink_to_fit();
@@ -292,7 +298,7 @@ impl Packer {
         self.packed.push(Packed { first: self.first, last_header, bytes });
         self.open.clear();
         self.starts.clear();
-        self.slices = 0;
+        (self.slices, self.transfers, self.links) = (0, 0, 0);
         Ok(())
     }
 }

@@ -135,8 +135,11 @@ impl History {
                 rounds.start < searched_already.start || rounds.end > searched_already.end
             };
             for run in index.runs.iter().filter(|run| run.rounds().any(is_new)) {
-                let found =
-                    find(run, key.hash(index.secret), Place(0)..Place(u64::MAX), usize::MAX);
+                let hash = key.hash(index.secret);
+                let found = run.may_have(hash).and_then(|may_have| match may_have {
+                    true => find(run, hash, Place(0)..Place(u64::MAX), usize::MAX),
+                    false => Ok(Vec::new()),
+                });
                 let Some(found) = self.unless_damaged(run, found) else { continue 'again };
                 places.extend(found);
             }
@@ -289,6 +292,7 @@ impl Database {
         rounds: &RangeSet<u64>,
     ) -> io::Result<RunWriter> {
         let (disk, secret) = (&*self.history().disk, self.history().index().secret());
-        Ok(RunWriter::new(self.create_stepped(disk, &draft)?, draft, disk.secret(), secret, rounds))
+        let file = self.create_stepped(disk, &draft)?;
+        Ok(RunWriter::new(file, draft, disk.secret(), secret, rounds).with_filter())
     }
 }

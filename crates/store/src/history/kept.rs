@@ -27,9 +27,11 @@ impl KeptTransfer<'_> {
     }
 
     /// Appends it as an [`AppliedTransfer`] is encoded, and notes where in `block` repeats may start.
-    pub fn write(&self, block: &mut Vec<u8>, starts: &mut Vec<u32>) -> io::Result<()> {
+    /// True for a link, or a transfer with another operation.
+    pub fn write(&self, block: &mut Vec<u8>, starts: &mut Vec<u32>) -> io::Result<bool> {
         self.position.serialize(block)?;
-        if let Some(outline) = Outline::of(&self.bytes) {
+        let outline = Outline::of(&self.bytes);
+        if let Some(outline) = outline {
             outline.common_parts(&self.bytes, |at| starts.push((block.len() + at) as u32));
         }
         block.extend_from_slice(&self.bytes);
@@ -37,7 +39,8 @@ impl KeptTransfer<'_> {
         self.debits().try_for_each(|debit| {
             starts.extend(debit.key_offsets().map(|at| (block.len() + at) as u32));
             debit.serialize(block)
-        })
+        })?;
+        Ok(outline.is_some_and(|it| !it.view(&self.bytes).body.is_plain()))
     }
 }
 

@@ -14,6 +14,7 @@ mod expiry;
 mod extent;
 mod fetched;
 mod fill;
+mod filter;
 mod foreign;
 mod holdings;
 mod index;
@@ -52,6 +53,7 @@ pub use offer::{OFFER_BYTES, Offer};
 pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
 pub(crate) use run::{Run, RunWriter, run_id};
+pub use settling::Payable;
 pub use share::Share;
 pub use volumes::{
     Caller, ERRANDS_AT_ONCE, Errand, MOST_WANTED_RECEIPTS, Objects, VolumeConfig, VolumeName,
@@ -116,6 +118,8 @@ pub(crate) struct History {
     balances: Mutex<Option<Balances>>,
     cache: Mutex<read::Cache>,
     writing: Mutex<Option<write::OpenPart>>,
+    /// See [`crate::Database::stagger_parts`].
+    stagger: Mutex<u8>,
     shares: share::Shares,
     /// By tier.
     merging: Mutex<BTreeMap<u32, merge::Merge>>,
@@ -176,6 +180,7 @@ impl History {
             balances: Mutex::default(),
             cache: Mutex::default(),
             writing: Mutex::default(),
+            stagger: Mutex::default(),
             shares: share::Shares::default(),
             merging: Mutex::default(),
             filling: Mutex::default(),

@@ -2,6 +2,9 @@
 //!
 //! A run is a B-tree of checksummed pages, written from the bottom up, and then a summary. Leaves
 //! hold only the differences between postings. Memory has the summary and the top page.
+//!
+//! A [filter](super::filter)'s pages lie among the others, and its sections are listed between the
+//! last page and the summary. Releases up to 0.9.0 wrote neither, and pass over both.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{hint::select_unpredictable, io, ops::Range, sync::Arc};
@@ -11,6 +14,7 @@ use headwater_format::{decode, encode};
 use rangemap::RangeSet;
 
 use super::block::{Place, SLICE_BITS};
+use super::filter::{FilterWriter, Probe, Section};
 use super::keys::Posting;
 use super::varint;
 use crate::files::SteppedFile;
@@ -20,12 +24,15 @@ use crate::{Disk, DiskFile, damaged};
 pub const PAGE_BYTES: usize = 4096;
 /// A checksum, the page's height above the leaves, and how many items it has.
 const PAGE_HEADER_BYTES: usize = 8 + 1 + 2;
+pub const ITEM_BYTES: usize = PAGE_BYTES - PAGE_HEADER_BYTES;
+/// Stands for the height of a filter's page.
+const FILTER: usize = u8::MAX as usize;
 const MAX_POSTING_BYTES: usize = 2 * varint::MAX_BYTES;
 /// Pages are written about this many bytes at a time.
 const WRITE_BYTES: usize = 64 << 10;
-const LEAF_FULL_BYTES: usize = PAGE_BYTES - PAGE_HEADER_BYTES - MAX_POSTING_BYTES;
+const LEAF_FULL_BYTES: usize = ITEM_BYTES - MAX_POSTING_BYTES;
 const CHILD_BYTES: usize = 24;
-const PAGE_CHILDREN: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / CHILD_BYTES;
+const PAGE_CHILDREN: usize = ITEM_BYTES / CHILD_BYTES;
 /// The summary's offset and checksum.
 const FOOTER_BYTES: u64 = 16;
 const MAX_SUMMARY_BYTES: u64 = 16 << 20;
@@ -81,6 +88,8 @@ pub struct Run {
     id: u64,
     pages: Box<dyn Pages>,
     summary: Summary,
+    /// Empty if it has no filter.
+    sections: Vec<Section>,
     /// The last one that gave an error.
     failed_page: AtomicU64,
 }
@@ -108,11 +117,21 @@ impl Run {
         let length = end.checked_sub(start).filter(|length| *length <= MAX_SUMMARY_BYTES);
         let bytes = file.read_vec(start, length.ok_or_else(bad)? as usize)?;
         let summary = decode(&bytes).ok().filter(|_| checksum(id, start, &bytes) == check);
-        Ok(Self::new(id, summary.ok_or_else(bad)?, file))
+        let summary: Summary = summary.ok_or_else(bad)?;
+        let pages_end = summary.pages * PAGE_BYTES as u64;
+        let listed = file.read_vec(pages_end, (start - pages_end) as usize)?;
+        let sections = match listed.split_first_chunk() {
+            None => Vec::new(),
+            Some((check, list)) if *check == checksum(id, pages_end, list).to_le_bytes() => {
+                decode(list).map_err(|_| bad())?
+            }
+            Some(_) => return Err(bad()),
+        };
+        Ok(Self { sections, ..Self::new(id, summary, file) })
     }
 
     pub fn new(id: u64, summary: Summary, pages: impl Pages) -> Self {
-        Self { id, pages: Box::new(pages), summary, failed_page: 0.into() }
+        Self { id, pages: Box::new(pages), summary, sections: Vec::new(), failed_page: 0.into() }
     }
 
     pub fn id(&self) -> u64 {
@@ -146,6 +165,15 @@ impl Run {
 
     pub fn bytes(&self) -> u64 {
         self.summary.pages * PAGE_BYTES as u64
+    }
+
+    /// False for nearly every hash that it lacks, if it has a filter.
+    pub fn may_have(&self, hash: u64) -> io::Result<bool> {
+        let Some(probe) = Probe::new(&self.sections, hash) else {
+            return Ok(self.sections.is_empty());
+        };
+        let mut page = [0; PAGE_BYTES];
+        self.read_page(probe.page, &mut page).map(|_| probe.is_in(&page[PAGE_HEADER_BYTES..]))
     }
 
     /// The postings from `first` on.
@@ -265,6 +293,7 @@ pub struct RunWriter<S = Draft> {
     /// By height, the pages that have no parent yet.
     orphans: Vec<Vec<Child>>,
     unwritten: Vec<u8>,
+    filter: Option<FilterWriter>,
 }
 
 impl RunWriter {
@@ -279,16 +308,28 @@ impl RunWriter {
         Self::onto(Draft(file, draft), id, Summary::empty(secret, rounds.iter().cloned().collect()))
     }
 
+    pub fn with_filter(self) -> Self {
+        Self { filter: Some(FilterWriter::default()), ..self }
+    }
+
     /// Durable on return.
-    pub fn finish(self, disk: &dyn Disk) -> io::Result<Run> {
-        let id = self.id;
+    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
+        self.end_leaf();
+        self.put_filter(true)?;
+        let (id, sections) = (self.id, self.filter.take().unwrap_or_default().sections);
         let (Draft(mut file, draft), summary) = self.end()?;
-        let (start, mut tail) = (summary.pages * PAGE_BYTES as u64, encode(&summary));
-        tail.extend(encode(&(start, checksum(id, start, &tail))));
+        let (pages_end, mut tail) = (summary.pages * PAGE_BYTES as u64, Vec::new());
+        if !sections.is_empty() {
+            let list = encode(&sections);
+            tail = [&checksum(id, pages_end, &list).to_le_bytes(), &list[..]].concat();
+        }
+        let (start, bytes) = (pages_end + tail.len() as u64, encode(&summary));
+        tail.extend(&bytes);
+        tail.extend(encode(&(start, checksum(id, start, &bytes))));
         file.append(&tail)?;
         file.sync()?;
         disk.rename(&draft, &file_name(id))?;
-        disk.sync_directory().map(|()| Run::new(id, summary, file.file.clone()))
+        disk.sync_directory().map(|()| Run { sections, ..Run::new(id, summary, file.file.clone()) })
     }
 }
 
@@ -308,18 +349,19 @@ impl<S: Sink> RunWriter<S> {
             last,
             orphans,
             unwritten,
+            filter: None,
         }
     }
 
     /// In order, and only of the run's rounds. Repeats are left out.
     pub fn extend(&mut self, mut postings: &[Posting]) -> io::Result<()> {
         let base = base(&self.summary.rounds);
+        self.filter.iter_mut().for_each(|filter| filter.extend(postings.iter().map(|it| it.hash)));
+        self.put_filter(false)?;
         while let Some(first) = postings.first() {
             if self.leaf_bytes > LEAF_FULL_BYTES {
                 self.end_leaf();
-                if self.unwritten.len() >= WRITE_BYTES {
-                    self.write()?;
-                }
+                self.write_if_due()?;
             }
             if self.leaf_postings == 0 {
                 if self.last == Some(*first) {
@@ -355,9 +397,7 @@ impl<S: Sink> RunWriter<S> {
 
     /// The sink then has every page.
     pub fn end(mut self) -> io::Result<(S, Summary)> {
-        if self.leaf_postings > 0 {
-            self.end_leaf();
-        }
+        self.end_leaf();
         let mut height = 0;
         while height + 1 < self.orphans.len() {
             self.adopt(height);
@@ -369,6 +409,9 @@ impl<S: Sink> RunWriter<S> {
     }
 
     fn end_leaf(&mut self) {
+        if self.leaf_postings == 0 {
+            return;
+        }
         let (leaf, length) = (*self.leaf, std::mem::take(&mut self.leaf_bytes));
         let count = std::mem::take(&mut self.leaf_postings);
         self.summary.postings += count as u64;
@@ -384,7 +427,20 @@ impl<S: Sink> RunWriter<S> {
         }
     }
 
-    fn put_page(&mut self, height: usize, first: Posting, count: usize, items: &[u8]) {
+    fn put_filter(&mut self, is_last: bool) -> io::Result<()> {
+        while let Some(filter) = &mut self.filter
+            && let pages @ [_, ..] = &filter.take_section(self.summary.pages, is_last)[..]
+        {
+            for items in pages {
+                self.add_page(FILTER, 0, items);
+                self.write_if_due()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns its number.
+    fn add_page(&mut self, height: usize, count: usize, items: &[u8]) -> u64 {
         let (start, number) = (self.unwritten.len(), self.summary.pages);
         self.unwritten.extend(encode(&(0u64, height as u8, count as u16)));
         self.unwritten.extend_from_slice(items);
@@ -392,11 +448,20 @@ impl<S: Sink> RunWriter<S> {
         let (check, rest) = self.unwritten[start..].split_at_mut(size_of::<u64>());
         check.copy_from_slice(&checksum(self.id, number, rest).to_le_bytes());
         self.summary.pages += 1;
+        number
+    }
+
+    fn put_page(&mut self, height: usize, first: Posting, count: usize, items: &[u8]) {
+        let number = self.add_page(height, count, items);
         self.orphans.resize(self.orphans.len().max(height + 1), Vec::new());
         if self.orphans[height].len() == PAGE_CHILDREN {
             self.adopt(height);
         }
         self.orphans[height].push((first, number));
+    }
+
+    fn write_if_due(&mut self) -> io::Result<()> {
+        if self.unwritten.len() >= WRITE_BYTES { self.write() } else { Ok(()) }
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -413,6 +478,59 @@ mod tests {
     use super::*;
     use crate::FakeDisk;
 
+    const ID: u64 = 8;
+
+    fn written(all: &[Posting], kind: fn(RunWriter) -> RunWriter) -> FakeDisk {
+        let (disk, rounds) = (FakeDisk::new(1), RangeSet::from_iter(Some(5..1 << 30)));
+        let file = SteppedFile::new(disk.create("draft").unwrap(), 1 << 20);
+        let mut writer = kind(RunWriter::new(file, "draft".into(), ID, 9, &rounds));
+        let repeated: Vec<_> = all.iter().flat_map(|posting| [*posting; 2]).collect();
+        repeated.chunks(999).for_each(|postings| writer.extend(postings).unwrap());
+        writer.finish(&disk).unwrap();
+        disk
+    }
+
+    /// With even hashes.
+    fn sorted_postings(count: usize) -> Vec<Posting> {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
+        let draw = |_| Posting { hash: rng.random::<u64>() >> 17 << 1, place: Place::new(5, 0) };
+        let mut all: Vec<_> = (0..count).map(draw).collect();
+        all.sort();
+        all
+    }
+
+    #[test]
+    fn a_filter_has_every_hash_of_its_run_and_few_others() {
+        for (count, sections) in [(1, 1), (5_000, 1), (600_000, 3)] {
+            let all = sorted_postings(count);
+            let run = Run::open(&written(&all, RunWriter::with_filter), ID).unwrap();
+            assert_eq!(run.sections.len(), sections);
+            assert!(all.iter().all(|it| run.may_have(it.hash).unwrap()));
+            let others = all.iter().map(|it| it.hash + 1).chain([0, u64::MAX]);
+            assert!(others.filter(|&it| run.may_have(it).unwrap()).count() <= count / 22);
+        }
+    }
+
+    #[test]
+    fn a_run_of_an_earlier_release_may_have_any_hash() {
+        let run = Run::open(&written(&sorted_postings(5_000), |it| it), ID).unwrap();
+        assert!([0, 1, u64::MAX].iter().all(|&it| run.may_have(it).unwrap()));
+    }
+
+    #[test]
+    fn no_damage_makes_a_filter_deny_a_hash() {
+        let all = sorted_postings(3);
+        let disk = written(&all, RunWriter::with_filter);
+        let file = disk.open(&file_name(ID)).unwrap();
+        for at in 0..file.size().unwrap() {
+            let byte = file.read_vec(at, 1).unwrap()[0];
+            file.write_at(at, &[!byte]).unwrap();
+            let denies = |run: Run| all.iter().any(|it| run.may_have(it.hash).is_ok_and(|is| !is));
+            assert!(!Run::open(&disk, ID).is_ok_and(denies), "{at}");
+            file.write_at(at, &[byte]).unwrap();
+        }
+    }
+
     #[test]
     fn a_run_of_any_height_gives_every_posting_from_any_start() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
@@ -425,13 +543,7 @@ mod tests {
             let mut all: Vec<_> = (0..count).map(|_| draw()).collect();
             all.sort();
             all.dedup();
-            let (disk, rounds) = (FakeDisk::new(1), RangeSet::from_iter(Some(5..1 << 30)));
-            let file = SteppedFile::new(disk.create("draft").unwrap(), 1 << 20);
-            let mut writer = RunWriter::new(file, "draft".into(), 8, 9, &rounds);
-            let repeated: Vec<_> = all.iter().flat_map(|posting| [*posting; 2]).collect();
-            repeated.chunks(999).for_each(|postings| writer.extend(postings).unwrap());
-            let id = writer.finish(&disk).unwrap().id;
-            let run = Arc::new(Run::open(&disk, id).unwrap());
+            let run = Arc::new(Run::open(&written(&all, RunWriter::with_filter), ID).unwrap());
             assert_eq!(run.summary.height, height);
 
             let mut postings = run.seek(Posting::default()).unwrap();

@@ -1,15 +1,33 @@
 //! Keeps all that rebuilds a snapshot on which the head can still settle.
 //!
 //! The ledger accepts any header from its newest final one on, and outside owners are paid only from
-//! that header's state. So a checkpoint at or below it stays, and all history after that. A limit on
+//! that header's state. So the checkpoint that it names stays, and all history after that. A later one
+//! would not do, as nothing proves it if the head settles before a header has named it. A limit on
 //! history's age hides those parts, and deletes them only once the ledger has a newer header.
 
+use headwater_format::Header;
+use headwater_mutants::mutant;
+
 use crate::Database;
+
+/// The oldest header by which the ledger may yet pay out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Payable {
+    pub number: u64,
+    /// The checkpoint that it names, or that an earlier header does.
+    pub checkpoint: u64,
+}
+
+impl Payable {
+    pub fn of(header: &Header) -> Self {
+        Self { number: header.number, checkpoint: header.checkpoint.number }
+    }
+}
 
 #[derive(Default)]
 pub struct LedgerHeader {
     /// The highest in a final block. 0 until this run has been told.
-    number: u64,
+    payable: Payable,
     /// A checkpoint that stays until the ledger has reached it, however many follow meanwhile.
     awaited: Option<u64>,
     /// A checkpoint that stays while the object store gets it.
@@ -19,40 +37,60 @@ pub struct LedgerHeader {
 }
 
 impl Database {
-    pub fn note_ledger_header(&self, number: u64) {
+    pub fn note_ledger_header(&self, Payable { number, checkpoint }: Payable) {
         let known = &mut *self.history().ledger_header.lock();
-        known.number = known.number.max(number);
-        known.awaited.take_if(|awaited| *awaited <= number);
+        known.payable.number = known.payable.number.max(number);
+        known.payable.checkpoint = known.payable.checkpoint.max(checkpoint);
+        known.awaited.take_if(|awaited| *awaited <= checkpoint);
+    }
+
+    fn payable(&self) -> Payable {
+        let on_ledger = self.history().ledger_header.lock().payable;
+        let payable = self.shared.last.get().map_or(on_ledger, |last| Payable::of(&last.header));
+        match mutant("keep-a-checkpoint-that-no-header-names") {
+            true => Payable { checkpoint: payable.number, ..payable },
+            false => payable,
+        }
     }
 
     pub(super) fn note_limit(&self, first: u64) {
         self.history().ledger_header.lock().limit = first;
     }
 
-    /// The header that the ledger must get, or a later one, because history from before it is
-    /// to go, or has gone. It never waits for the disk.
-    pub fn header_to_sync(&self) -> Option<u64> {
+    /// The checkpoint that the ledger's header must name, or a later one, because history from before
+    /// it is to go, or has gone. It never waits for the disk.
+    pub fn checkpoint_to_sync(&self) -> Option<u64> {
         let limit = self.history().ledger_header.lock().limit;
         let is_wanted =
             self.final_snapshot().is_none() && self.history_from().max(limit) > self.base() + 1;
         let newest = self.checkpoints().last().map(|checkpoint| checkpoint.number);
         let known = &mut *self.history().ledger_header.lock();
-        let newest = newest.filter(|it| *it > known.number);
+        let newest = newest.filter(|it| *it > known.payable.checkpoint);
         known.awaited = known.awaited.or(newest).filter(|_| is_wanted);
         known.awaited
     }
 
     /// The checkpoint from which the oldest such snapshot is rebuilt. 0 is the empty head.
     pub(crate) fn base(&self) -> u64 {
-        let on_ledger = self.history().ledger_header.lock().number;
-        let oldest = self.final_snapshot().unwrap_or(on_ledger);
-        let checkpoints = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
-        checkpoints.filter(|number| *number <= oldest).max().unwrap_or(0)
+        let named = self.payable().checkpoint;
+        self.checkpoint_numbers().filter(|number| *number <= named).max().unwrap_or(0)
     }
 
-    /// Returns that checkpoint's number, and keeps it until [`Self::release_base`].
+    fn checkpoint_numbers(&self) -> impl Iterator<Item = u64> {
+        self.checkpoints().into_iter().map(|checkpoint| checkpoint.number)
+    }
+
+    /// The base, or if rounds after it are lost, the oldest checkpoint that takes their place. One
+    /// that no header names still gives each owner's total.
+    fn base_to_store(&self) -> u64 {
+        let (base, last) = (self.base(), self.payable().number);
+        let Some(first) = self.loss_end().filter(|first| *first > base + 1) else { return base };
+        self.checkpoint_numbers().filter(|it| (first - 1..=last).contains(it)).min().unwrap_or(base)
+    }
+
+    /// Returns the checkpoint for the object store, and keeps it until [`Self::release_base`].
     pub fn hold_base(&self) -> u64 {
-        let base = self.base();
+        let base = self.base_to_store();
         self.history().ledger_header.lock().uploading = Some(base);
         base
     }
@@ -67,10 +105,13 @@ impl Database {
         self.expired_before().min(self.base() + 1)
     }
 
-    /// The round after those that are lost for good, once the base checkpoint can take their place.
+    /// The round after those that are lost for good, once a checkpoint can take their place.
     pub fn replaceable_loss_end(&self) -> Option<u64> {
-        let first = self.history_from();
-        (first > self.expired_before().max(1) && first <= self.base() + 1).then_some(first)
+        self.loss_end().filter(|first| *first <= self.base_to_store() + 1)
+    }
+
+    fn loss_end(&self) -> Option<u64> {
+        Some(self.history_from()).filter(|first| *first > self.expired_before().max(1))
     }
 
     /// Those of the `complete` checkpoints that must stay. None if history is whole from round 1.
@@ -83,10 +124,12 @@ impl Database {
         if self.history().keep_ms.lock().is_none() && is_whole {
             return Vec::new();
         }
-        let known = self.history().ledger_header.lock();
-        let oldest = self.final_snapshot().unwrap_or(known.number);
+        let (payable, known) = (self.payable(), self.history().ledger_header.lock());
         // Until the ledger has been heard, that is the one which the last run kept.
-        let base = complete.clone().filter(|it| *it <= oldest).max().or(complete.min());
-        base.into_iter().chain(known.awaited).chain(known.uploading).collect()
+        let base =
+            |last| complete.clone().filter(|it| *it <= last).max().or(complete.clone().min());
+        // History may reach back only to the later one.
+        let bases = [payable.checkpoint, payable.number].into_iter().filter_map(base);
+        bases.chain(known.awaited).chain(known.uploading).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{AppliedRound, Certificate, Header, Round, encoded_len};
+use headwater_format::{AppliedRound, Certificate, Header, PublicKey, Round, encoded_len};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -78,6 +78,13 @@ impl Database {
         self.write_step(&mut self.history().writing.lock())
     }
 
+    /// Gives this member's parts a size of their own. Members log the same rounds, and would otherwise
+    /// all index and merge at the same moment. The size follows from the `funds` key, because a
+    /// group's nodes share one folder in the object store, and must cut the same parts.
+    pub fn stagger_parts(&self, funds: &PublicKey) {
+        *self.history().stagger.lock() = funds.0[0];
+    }
+
     /// Makes all of the log's certified rounds durable in history.
     pub fn flush_history(&self) -> io::Result<()> {
         let mut writing = self.history().writing.lock();
@@ -150,7 +157,9 @@ impl Database {
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);
             let is_old = time_ms.saturating_sub(part.first_ms) >= PART_MS
                 && round.header.ledger_height >= part.first_height + PART_BLOCKS;
-            let is_last = is_old || part.log_bytes >= self.shared.config.largest_segment_bytes();
+            let most_bytes = self.shared.config.largest_segment_bytes();
+            let is_last =
+                is_old || part.log_bytes >= part_bytes(most_bytes, *history.stagger.lock());
             part.push(logged, is_last, history.index().secret(), &history.recent)?;
             self.catalog().uncopied = number + 1;
             if is_last {
@@ -165,6 +174,11 @@ impl Database {
         *writing = open;
         Ok(backlog)
     }
+}
+
+/// How much of the log goes into one part.
+fn part_bytes(segment_bytes: u64, stagger: u8) -> u64 {
+    segment_bytes - segment_bytes * u64::from(stagger) / 1024
 }
 
 impl History {
@@ -217,4 +231,9 @@ impl OpenPart {
         self.file.append(&self.packer.finish()?)?;
         self.file.finish(disk, self.rounds, self.first_ms)
     }
+}
+
+#[test]
+fn a_part_takes_three_quarters_of_a_segment_or_more() {
+    assert_eq!([0, u8::MAX].map(|stagger| part_bytes(32 << 20, stagger) >> 20), [32, 24]);
 }

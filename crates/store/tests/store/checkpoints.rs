@@ -7,8 +7,11 @@ use headwater_store::{Database, Disk, FakeDisk, checkpoint_digest, piece_hash};
 
 use crate::model::*;
 
+/// Checkpoint 7 also has one that is long enough to be packed.
 pub fn pieces(number: u64) -> Vec<Vec<u8>> {
-    (0..5).map(|index| vec![number as u8 + index; 300 * usize::from(index)]).collect()
+    let piece = |index| vec![number as u8 + index; 300 * usize::from(index)];
+    let indexes = (0..3).chain((number == 7).then_some(10)).chain(3..5);
+    indexes.map(piece).collect()
 }
 
 fn hashes(number: u64) -> Vec<Hash> {

@@ -8,7 +8,7 @@ use headwater_store::{Chosen, FakeDisk, Record, StoreConfig};
 use crate::damage::{contents, logs, rot_transfer};
 use crate::model::*;
 
-fn chosen_for(number: u64) -> Arc<Chosen> {
+pub fn chosen_for(number: u64) -> Arc<Chosen> {
     let [Record::Round(round), _] = certified_round(number) else { unreachable!() };
     let parcels = round.inputs.parcels.clone();
     Arc::new(Chosen { previous: round.header.previous, parcels, events: Vec::new() })

@@ -54,13 +54,14 @@ impl Trial {
     /// Requires all that was acknowledged, and then a prefix of the append that failed.
     fn reopen(&mut self) {
         let (log, db, summary) = open_fake(&self.disk, TINY);
+        let best = summary.best.as_ref().map(|best| best.number());
+        // A rebase can leave the log as it was before the append. The best certificate tells them apart.
         let found = self.allowed.iter().rposition(|model| {
             let may_start_at = self.checkpoint.max(model.base) + 1;
-            db.rounds().start <= may_start_at && model.is_in(&db, &summary)
+            db.rounds().start <= may_start_at && model.best() <= best && model.is_in(&db, &summary)
         });
         let found = found.unwrap_or_else(|| panic!("{db:?} after {:?}", summary.repairs));
         let (least, most) = (&self.allowed[0], self.allowed.last().unwrap());
-        let best = summary.best.as_ref().map(|best| best.number());
         assert!((least.best()..=most.best()).contains(&best));
         assert!((least.facts.closing..=most.facts.closing).contains(&summary.closing));
         assert!((least.facts.ending..=most.facts.ending).contains(&summary.ending));
@@ -247,6 +248,21 @@ fn an_append_is_one_write_and_one_sync_even_into_a_new_segment() {
         log.append(&certified_round(number)[..1]).unwrap();
         assert_eq!(disk.writes() - before, 2);
     }
+}
+
+#[test]
+fn a_step_that_does_not_fit_goes_whole_into_the_next_segment() {
+    let (disk, config) = (FakeDisk::new(1), StoreConfig { segment_bytes: 64 << 10, ..UNPRUNED });
+    let (mut log, db, _) = open_fake(&disk, config);
+    let round = |number| round_of(number, &[encode(&transfer(number))]);
+    for number in 1..200 {
+        db.upkeep(0).unwrap();
+        let (before, rest) = (disk.writes(), step(&round(number), &round(number + 1)));
+        log.append(&[&[Record::Round(round(number))][..], &rest].concat()).unwrap();
+        assert_eq!(disk.writes() - before, 2, "at round {number}");
+        assert_eq!(open_fake(&disk.copy(), config).1.certified(), Some(number));
+    }
+    assert!(crate::damage::logs(&disk).len() > 5);
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn a_store_that_is_away_keeps_none_on_the_disk_past_the_next_checkpoint() {
     expire(&own.db);
     let parts = files(&own, ".part").len();
     crate::checkpoints::write_checkpoint(&own.db, 599).unwrap();
-    assert_eq!(own.db.header_to_sync(), Some(599));
+    assert_eq!(own.db.checkpoint_to_sync(), Some(599));
     let_ledger_pass(&own);
     expire(&own.db);
     assert!(files(&own, ".part").len() < parts / 2);

@@ -113,7 +113,7 @@ pub fn fill(from: &Database, to: &Database) {
 pub fn let_ledger_pass(head: &Head) {
     let number = head.db.certified().unwrap();
     crate::checkpoints::write_checkpoint(&head.db, number).unwrap();
-    head.db.note_ledger_header(number);
+    head.db.note_ledger_header(headwater_store::Payable { number, checkpoint: number });
 }
 
 pub fn files(head: &Head, suffix: &str) -> Vec<String> {
@@ -156,6 +156,19 @@ fn a_writer_that_is_far_behind_makes_the_same_parts_from_the_log_as_from_memory(
     let late = Past::with_pauses(Head::busy(), 200, |_| {});
     late.head.keep_up();
     assert_eq!(files(&late.head, ".part"), files(&Past::new(Head::busy(), 200).head, ".part"));
+}
+
+#[test]
+fn members_end_their_parts_at_different_rounds_and_a_groups_nodes_at_the_same() {
+    let [first, mate, other] = [0, 0, 255].map(|funds| {
+        let head = Head::busy();
+        head.db.stagger_parts(&PublicKey([funds; 32]));
+        let past = Past::new(head, 200);
+        past.assert_whole(&past.head.db);
+        files(&past.head, ".part")
+    });
+    assert_eq!(first, mate);
+    assert!(other.len() > first.len(), "{} parts, and {}", other.len(), first.len());
 }
 
 #[test]

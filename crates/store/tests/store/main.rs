@@ -2,6 +2,7 @@
 
 mod answers;
 mod books;
+mod bulk;
 mod carried;
 mod checkpoints;
 mod chosen;
@@ -18,6 +19,7 @@ mod lost_ends;
 mod model;
 mod object_store;
 mod other_files;
+mod packing;
 mod payments;
 mod read_costs;
 mod recycling;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use headwater_format::*;
-use headwater_store::{Database, FakeDisk, Horizon, Log, Record, StoreConfig, Summary, open};
+use headwater_store::{
+    Chosen, Database, FakeDisk, Horizon, Log, Record, StoreConfig, Summary, open,
+};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 /// Small enough that a few dozen rounds rotate, recycle and prune.
@@ -52,6 +54,22 @@ pub fn parcel(round: u64, transfers: &[Vec<u8>]) -> Parcel {
         proposals,
     };
     Parcel { seal, signature: Signature([5; 64]).into(), chunks }
+}
+
+/// What a member logs at once in a busy head, with the same signatures in all three: the certificate of
+/// the round `before`, holds, and what the `next` is made of.
+pub fn step(before: &Round, next: &Round) -> [Record; 3] {
+    let RoundInputs { parcels, events, .. } = next.inputs.clone();
+    let (header, number) = (before.header.clone(), before.header.number);
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(number);
+    let signatures = [(); 20].map(|()| Signature(random.random()));
+    let hold = |it: Signature| Hold { number, header: Some(Hash([4; 32])), signature: it.into() };
+    let (holds, signatures) = (signatures.map(hold).into(), signatures.map(Into::into).into());
+    [
+        Record::Certified(Arc::new(Certificate { header, signatures, unpaid: Vec::new() })),
+        Record::Holds(holds),
+        Record::Chosen(Arc::new(Chosen { previous: next.header.previous, parcels, events })),
+    ]
 }
 
 /// Applies them all, spread over three lanes.
@@ -113,6 +131,9 @@ impl Model {
     }
 
     pub fn apply(&mut self, record: &Record) {
+        self.facts.chosen.take_if(|_| {
+            matches!(record, Record::Round(_) | Record::Rewind(_) | Record::Rebase(_))
+        });
         match record.clone() {
             Record::Round(round) => {
                 self.rounds.truncate((round.header.number - self.base - 1) as usize);
@@ -165,6 +186,7 @@ impl Model {
             | Record::NextLife(_)
             | Record::Undo(_)
             | Record::Staying(_)
+            | Record::LeftOut
             | Record::PendingAt { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
@@ -178,11 +200,12 @@ impl Model {
         let rounds = db.rounds();
         (rounds.start > self.base && rounds.end == self.end())
             && (&summary.holds, &summary.pending) == (&self.facts.holds, &self.facts.pending)
-            && summary.group == self.facts.group
-            && rounds.into_iter().all(|number| {
+            && (&summary.group, &summary.chosen) == (&self.facts.group, &self.facts.chosen)
+            && rounds.clone().all(|number| {
                 db.round(number).unwrap().as_ref() == Some(self.round(number))
                     && db.certificate(number).unwrap().as_ref() == self.certificates.get(&number)
             })
+            && crate::bulk::in_bulk(db, 0..u64::MAX) == crate::bulk::one_by_one(db, rounds)
     }
 
     /// Looks up every transfer, and a rival for its input.
@@ -220,13 +243,29 @@ impl Script {
     /// The records, and the model before and after each of them.
     pub fn batch(&mut self, model: &Model) -> (Vec<Record>, Vec<Model>) {
         let (mut records, mut states) = (Vec::new(), vec![model.clone()]);
-        for index in 0..self.0.random_range(1..6) {
-            let mut next = states[index].clone();
-            records.push(self.record(&next));
-            next.apply(&records[index]);
-            states.push(next);
+        for _ in 0..self.0.random_range(1..6) {
+            for record in self.records(&states[records.len()]) {
+                let mut next = states[records.len()].clone();
+                next.apply(&record);
+                records.push(record);
+                states.push(next);
+            }
         }
         (records, states)
+    }
+
+    fn records(&mut self, model: &Model) -> Vec<Record> {
+        let is_open = model.certified() + 1 < model.end() && model.facts.first.is_some();
+        if let Some(chosen) = model.facts.chosen.as_ref().filter(|_| self.0.random_bool(0.8)) {
+            let parcels = chosen.parcels.iter().flat_map(|parcel| &parcel.chunks);
+            let transfers = Vec::from_iter(parcels.flat_map(Chunk::transfers).map(<[u8]>::to_vec));
+            vec![Record::Round(round_of(model.end(), &transfers))]
+        } else if is_open && !model.past.contains_key(&model.end()) && self.0.random_bool(0.2) {
+            let next = round_of(model.end(), &[(); 3].map(|()| self.transfers()).concat());
+            step(model.round(model.end() - 1), &next).into()
+        } else {
+            vec![self.record(model)]
+        }
     }
 
     fn transfers(&mut self) -> Vec<Vec<u8>> {

@@ -1,7 +1,8 @@
 //! History after the head has settled on an old snapshot.
 
-use headwater_format::Answer;
-use headwater_store::{Backlog, Disk, Filled, Horizon, Record, decode_part};
+use headwater_format::{Answer, Header};
+use headwater_mutants::with_mutant;
+use headwater_store::{Backlog, Disk, Filled, Horizon, Payable, Record, decode_part};
 
 use crate::head::Head;
 use crate::history::{Past, files, fill, let_ledger_pass};
@@ -11,7 +12,10 @@ use crate::object_store::upload;
 const KEEP_MS: u64 = 300;
 
 fn settle(head: &mut Head, past: &Past, snapshot: u64) {
-    let last = certificate(past.head.db.saved_header(snapshot).unwrap());
+    let checkpoint = head.db.checkpoints().into_iter().rfind(|it| it.number <= snapshot);
+    let header = past.head.db.saved_header(snapshot).unwrap();
+    let last =
+        certificate(Header { checkpoint: checkpoint.unwrap_or(header.checkpoint), ..header });
     head.log.append(&[Record::Closing, Record::Settled(last)]).unwrap();
 }
 
@@ -166,8 +170,8 @@ fn expired_history_is_deleted_only_once_the_ledger_is_past_a_checkpoint_that_sta
         files(own, ".part").len()
     };
     let parts = files(&own, ".part").len();
-    own.db.note_ledger_header(5);
-    assert_eq!((expire(&own), own.db.header_to_sync()), (parts, None));
+    own.db.note_ledger_header(Payable { number: 5, checkpoint: 0 });
+    assert_eq!((expire(&own), own.db.checkpoint_to_sync()), (parts, None));
     assert!(own.db.history_from() > 100 && own.db.applied_round(1).is_err());
 
     let mut settled = own.copy();
@@ -177,10 +181,10 @@ fn expired_history_is_deleted_only_once_the_ledger_is_past_a_checkpoint_that_sta
     assert!((1..=5).all(|number| settled.db.applied_round(number).is_ok()));
 
     write_checkpoint(&own, 100);
-    assert_eq!(own.db.header_to_sync(), Some(100));
+    assert_eq!(own.db.checkpoint_to_sync(), Some(100));
     [590, 595, 600].into_iter().for_each(|number| write_checkpoint(&own, number));
-    assert_eq!((expire(&own), own.db.header_to_sync()), (parts, Some(100)));
-    own.db.note_ledger_header(110);
+    assert_eq!((expire(&own), own.db.checkpoint_to_sync()), (parts, Some(100)));
+    own.db.note_ledger_header(Payable { number: 110, checkpoint: 100 });
     assert!(expire(&own) < parts);
     // A start does not know the ledger's header yet.
     own.restart();
@@ -199,12 +203,57 @@ fn the_ledgers_checkpoint_stays_after_the_limit_is_taken_off() {
     for number in [100, 595, 600] {
         crate::checkpoints::write_checkpoint(&own.db, number).unwrap();
     }
-    own.db.note_ledger_header(110);
+    own.db.note_ledger_header(Payable { number: 110, checkpoint: 100 });
     own.db.expire_history(u64::MAX, KEEP_MS);
     own.disk.folder("history").sync_directory().unwrap();
     own.restart();
-    own.db.note_ledger_header(110);
+    own.db.note_ledger_header(Payable { number: 110, checkpoint: 100 });
     own.db.upkeep(600).unwrap();
     assert!(own.db.applied_round(1).is_err());
     assert_eq!(own.db.checkpoints()[0].number, 100);
+}
+
+#[test]
+fn the_object_store_gets_the_checkpoint_that_the_final_header_names() {
+    let past = Past::new(Head::busy(), 200);
+    let mut own = past.head.copy();
+    let [checkpoint, _] =
+        [100, 108].map(|number| crate::checkpoints::write_checkpoint(&own.db, number).unwrap());
+    let last = certificate(Header { checkpoint, ..own.db.saved_header(110).unwrap() });
+    own.log.append(&[Record::Closing, Record::Settled(last)]).unwrap();
+    let stored = || own.db.hold_base();
+    assert_eq!(stored(), 100);
+    assert_eq!(with_mutant("keep-a-checkpoint-that-no-header-names", stored), Some(108));
+}
+
+#[test]
+fn history_after_the_named_checkpoint_stays_until_the_ledger_names_the_next() {
+    let own = Past::new(Head::busy(), 600).head;
+    for number in [100, 500, 595, 600] {
+        crate::checkpoints::write_checkpoint(&own.db, number).unwrap();
+    }
+    let note = |number, checkpoint| {
+        own.db.note_ledger_header(Payable { number, checkpoint });
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        own.db.upkeep(600).unwrap();
+        (own.db.checkpoints()[0].number, own.db.deletable_before())
+    };
+    assert_eq!(note(501, 100), (100, 101));
+    assert_eq!((own.db.hold_base(), own.db.checkpoint_to_sync()), (100, Some(600)));
+    own.db.release_base();
+    assert!(note(503, 500) > (500, 101));
+}
+
+#[test]
+fn a_store_whose_history_starts_after_the_named_checkpoint_gets_the_next() {
+    let past = Past::new(Head::busy(), 200);
+    let own = past.newcomer();
+    own.db.pause_filling(own.db.rounds().start, true).unwrap();
+    let number = own.db.history_from() - 1;
+    for number in [number, number + 1] {
+        crate::checkpoints::write_checkpoint(&own.db, number).unwrap();
+    }
+    own.db.note_ledger_header(Payable { number: number + 1, checkpoint: 100 });
+    assert_eq!((own.db.replaceable_loss_end(), own.db.hold_base()), (Some(number + 1), number));
+    assert_eq!(own.db.checkpoint_to_sync(), Some(number + 1));
 }

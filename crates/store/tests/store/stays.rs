@@ -5,7 +5,8 @@ use std::sync::Arc;
 use headwater_format::*;
 use headwater_mutants::with_mutant;
 use headwater_store::{
-    Cursor, FakeDisk, Movement, NextLife, Party, RealDisk, Record, Summary, open,
+    Cursor, FakeDisk, Movement, NextLife, Party, RealDisk, Record, StandingClose, Staying, Summary,
+    open,
 };
 
 use crate::checkpoints::write_checkpoint;
@@ -18,7 +19,7 @@ use crate::statements::keep_balances;
 const PAYMENTS: u64 = 190;
 const LAST: u64 = PAYMENTS + 1;
 
-/// All stay, though Alice and Bob are paid out. Its `closes` is false.
+/// All stay, though Alice and Bob are paid out.
 fn life_after(manifest: &Manifest, last: &Header) -> NextLife {
     let balance = last.all_totals().map(|it| (it.asset, it.deposited - it.withdrawn)).collect();
     let (absorbed, balance) = (last.deposits.count, &balance);
@@ -28,7 +29,7 @@ fn life_after(manifest: &Manifest, last: &Header) -> NextLife {
     let signatures = (0..3).map(|member| header.signed_by(&key(member))).collect();
     let first = Arc::new(Certificate { header, signatures, unpaid: Vec::new() });
     let editions = next.after(manifest).editions().map(Manifest::alone).collect();
-    NextLife { editions, first, closes: false }
+    NextLife { editions, first }
 }
 
 /// A store that has so many rounds above the last, and has just logged the next life.
@@ -100,6 +101,18 @@ fn nothing_of_undone_rounds_shows_in_the_next_life() {
 }
 
 #[test]
+fn no_undone_round_is_salvaged_from_the_logs_files() {
+    let is_salvaged = || {
+        let (mut past, life) = stayed(1);
+        past.head.restart();
+        past.head.db.salvage_rounds(LAST..LAST + 2, &life.first, &life.manifest()).unwrap();
+        past.head.db.stand_in(LAST + 1).unwrap().is_some()
+    };
+    assert!(!is_salvaged());
+    assert_eq!(with_mutant("salvage-undone-rounds", is_salvaged), Some(true));
+}
+
+#[test]
 fn every_start_finishes_what_a_crash_has_left_of_that() {
     let (mut past, life) = stayed(30);
     let (before, state) = (past.head.disk.copy(), past.head.state.header().clone());
@@ -118,10 +131,9 @@ fn every_start_finishes_what_a_crash_has_left_of_that() {
     }
 }
 
-fn facts_after(records: &[Record], change: impl FnOnce(&mut NextLife)) -> (Summary, u64) {
+fn facts_after(records: &[Record]) -> (Summary, u64) {
     let mut head = Head::of_version_3();
-    let mut life = life_after(&MANIFEST, head.state.header());
-    change(&mut life);
+    let life = life_after(&MANIFEST, head.state.header());
     head.log.append(&[records, &[Record::NextLife(life.clone().into())]].concat()).unwrap();
     head.restart();
     let facts = |disk: &FakeDisk| open_fake(&disk.copy(), TINY).2;
@@ -138,13 +150,15 @@ fn facts_after(records: &[Record], change: impl FnOnce(&mut NextLife)) -> (Summa
 #[test]
 fn a_close_ends_with_its_life_unless_the_operator_has_ordered_it_since() {
     let story = || {
-        let old =
-            [Record::Closing, Record::Ending, Record::Staying(vec![1]), Record::Amending(vec![1])];
-        let facts = facts_after(&old, |_| {}).0;
-        assert!(
-            !facts.closing && !facts.ending && facts.staying.is_none() && facts.amending.is_none()
-        );
-        assert!(facts_after(&old, |it| it.closes = true).0.closing);
+        let old = |closes: bool| {
+            let close = closes.then_some(StandingClose::Undated);
+            let staying = Staying { order: Some(vec![1]), close, ..Staying::default() };
+            [Record::Closing, Record::Ending, Record::Staying(staying), Record::Amending(vec![1])]
+        };
+        let facts = facts_after(&old(false)).0;
+        assert!(!facts.closing && !facts.ending && facts.amending.is_none());
+        assert_eq!(facts.staying, Staying::default());
+        assert!(facts_after(&old(true)).0.closing);
     };
     story();
     assert_eq!(with_mutant("closes-outlive-a-stay", story), None);
@@ -153,8 +167,8 @@ fn a_close_ends_with_its_life_unless_the_operator_has_ordered_it_since() {
 #[test]
 fn a_disk_that_has_lost_data_still_owes_the_ledger_a_header_in_the_next_life() {
     let story = || {
-        assert_eq!(facts_after(&[Record::Publish(1)], |_| {}).0.least_to_publish, None);
-        let (facts, first) = facts_after(&[Record::Publish(2)], |_| {});
+        assert_eq!(facts_after(&[Record::Publish(1)]).0.least_to_publish, None);
+        let (facts, first) = facts_after(&[Record::Publish(2)]);
         assert!(facts.least_to_publish > Some(first));
     };
     story();
@@ -170,4 +184,18 @@ fn a_new_folder_begins_a_life_though_it_has_no_history() {
     };
     start().0.append(&[Record::NextLife(life.clone().into())]).unwrap();
     assert_eq!(start().2.best, Some(life.first));
+}
+
+#[test]
+fn the_inputs_of_the_last_round_outlast_a_stay_and_those_of_an_undone_one_do_not() {
+    let life = Arc::new(life_after(&MANIFEST, Head::of_version_3().state.header()));
+    let is_kept = |number| {
+        let (mut facts, chosen) = (Summary::default(), crate::chosen::chosen_for(number));
+        [Record::Chosen(chosen), Record::NextLife(life.clone()), Record::Best(life.first.clone())]
+            .iter()
+            .for_each(|it| facts.apply(it));
+        facts.chosen.is_some()
+    };
+    assert_eq!([1, 2].map(is_kept), [true, false]);
+    assert_eq!(with_mutant("a-stay-drops-the-chosen-round", || is_kept(1)), Some(false));
 }

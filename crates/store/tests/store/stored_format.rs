@@ -72,24 +72,24 @@ fn another_heads_directory_is_refused_even_without_its_identity_file() {
 #[test]
 fn an_unknown_version_is_refused_and_nothing_is_written() {
     let disk = FakeDisk::new(1);
-    let text = "headwater storage format 5\nanything else\n";
+    let text = "headwater storage format 6\nanything else\n";
     let identity = format!("{text}check {:016x}\n", xxh3_64(text.as_bytes()));
     disk.create("identity").unwrap().write_at(0, identity.as_bytes()).unwrap();
     let writes = disk.writes();
     let error = open(Arc::new(disk.clone()), MANIFEST.head_id(), TINY).err().unwrap();
     assert_eq!((error.kind(), disk.writes()), (io::ErrorKind::Unsupported, writes));
-    assert!(error.to_string().contains("storage format 5"));
+    assert!(error.to_string().contains("storage format 6"));
 }
 
-/// Release 0.7.0 reads up to format 3. It must refuse a newer folder whatever its log happens to hold.
+/// Release 0.9.0 reads up to format 4. It must refuse a newer folder whatever its log happens to hold.
 #[test]
 fn a_folder_that_this_build_has_opened_is_closed_to_earlier_releases() {
     let disk = FakeDisk::new(1);
-    let text = format!("headwater storage format 3\nhead {}\n", MANIFEST.head_id());
+    let text = format!("headwater storage format 4\nhead {}\n", MANIFEST.head_id());
     let identity = format!("{text}check {:016x}\n", xxh3_64(text.as_bytes()));
     disk.create("identity").unwrap().write_at(0, identity.as_bytes()).unwrap();
     open_fake(&disk, TINY);
     let file = disk.open("identity").unwrap();
     let now = file.read_vec(0, file.size().unwrap() as usize).unwrap();
-    assert!(now.starts_with(b"headwater storage format 4\n"));
+    assert!(now.starts_with(b"headwater storage format 5\n"));
 }

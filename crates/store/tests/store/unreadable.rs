@@ -320,9 +320,12 @@ fn historys_index_outlives_read_errors() {
 fn an_index_that_never_reads_again_goes_once_it_has_been_made_anew() {
     let mut past = Past::new(Head::busy(), 200);
     past.head.restart();
-    let bad = files(&past.head, ".index").remove(0);
+    // A look-up passes over the newest, whose rounds the log has too.
+    let size = |name: &String| past.head.disk.open(name).unwrap().size().unwrap();
+    let bad = files(&past.head, ".index").into_iter().max_by_key(size).unwrap();
     past.head.disk.fail_to_read(Some(&bad));
     past.answer(&past.head.db, &past.paid[0].0);
+    assert!(past.head.db.has_unread());
     past.head.keep_up();
     past.head.db.read_again();
     past.assert_whole(&past.head.db);

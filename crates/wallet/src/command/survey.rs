@@ -31,19 +31,22 @@ pub struct Survey {
 impl Command {
     /// Pays nobody.
     ///
-    /// What was paid under `own_ids` belongs with these orders, so none of them repeats it.
+    /// What was paid under `own_ids` belongs with these orders, so none of them repeats it. With
+    /// None, it looks for no repeats.
     pub async fn survey(
         self,
         (from, orders): (Address, &[Request]),
-        own_ids: impl Iterator<Item = &str>,
+        own_ids: Option<impl Iterator<Item = &str>>,
         patience: Duration,
     ) -> Result<Survey> {
         let orders = &mut orders.to_vec();
         self.freed.date(orders)?;
+        let (seeks_repeats, own_ids) = (own_ids.is_some(), own_ids.into_iter().flatten());
         let own_ids = own_ids.map(IdHash::of).collect();
         let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
-        let outputs: Vec<_> = orders.iter().filter_map(output_of).collect();
-        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &outputs))?;
+        let outputs = orders.iter().map(|it| output_of(it).filter(|_| seeks_repeats));
+        let ids = Vec::from_iter(keys.iter().copied().zip(outputs));
+        let contents = self.open_cache(|rows| Cache::open_for(rows, &ids))?;
         let (claimed, progress) = (self.claims.look(&keys)?, Progress::new(patience, &self.say));
         let work = async |core: Handle| {
             let core = &core;
@@ -64,7 +67,7 @@ impl Command {
                 .map(|(ticket, key)| claimed.refusal(key).map_or(ticket.reply, Err))
                 .collect();
             let is_free = |(index, _): &(usize, _)| replies[*index] == Err(Refusal::NotFound);
-            let free = orders.iter().enumerate().filter(is_free);
+            let free = orders.iter().enumerate().filter(|it| seeks_repeats && is_free(it));
             let free =
                 free.filter_map(|(index, it)| Some((index, output_of(it)?.clone()))).collect();
             let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;

@@ -5,8 +5,8 @@ use headwater_format::{Address, HeadId, Output, SecretKey};
 
 use crate::journal::{Contents, Kind};
 
-#[test]
-fn one_callers_cancellations_leave_room_for_the_others() {
+/// With its account, and the folder that it is in.
+pub fn new_wallet() -> (super::Wallet, Address, tempfile::TempDir) {
     let (folder, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
     let address = Address::owner_only(key.public());
     let (signers, disowned) = (vec![Signer::new(key, address)], Vec::new());
@@ -14,7 +14,28 @@ fn one_callers_cancellations_leave_room_for_the_others() {
         Config { role: Role::Service, signers, seed: 1, may_have_forgotten: false, disowned };
     let contents =
         Contents::open(folder.path(), Some(HeadId([1; 32])), Kind::Service(&[])).unwrap();
-    let mut wallet = Engine::new(config, contents.cache, Vec::new()).unwrap();
+    (Engine::new(config, contents.cache, Vec::new()).unwrap(), address, folder)
+}
+
+#[test]
+fn a_lone_order_finds_room_beside_its_accounts_batches_and_leaves_room_for_other_accounts() {
+    let (mut wallet, account, _folder) = new_wallet();
+    let mut ids = 0..;
+    let mut count_taken = |from: Address, is_lone| {
+        let action = Action::Pay(Order::new(from, Output::new(5, account)));
+        let is_taken = |id: &u32| {
+            let request = Request::new(id.to_string(), action.clone());
+            wallet.request(Request { is_lone, ..request }).unwrap().is_ok()
+        };
+        ids.by_ref().take_while(is_taken).count()
+    };
+    assert_eq!([false, true].map(|it| count_taken(account, it)), [MAX_PENDING, MAX_PENDING / 8]);
+    assert_eq!(count_taken(account.sub_account(1), false), 128);
+}
+
+#[test]
+fn one_callers_cancellations_leave_room_for_the_others() {
+    let (mut wallet, address, _folder) = new_wallet();
     let mut is_taken = |id: String, action, caller| {
         let (created_at_ms, senders) =
             (Some(60_000), vec![headwater_book::Sender::listed([caller; 32])]);

@@ -97,11 +97,6 @@ impl Places {
         places.filter(|(at, last)| at.snapshot <= *last).map(|it| it.0).min().unwrap_or(self.start)
     }
 
-    /// Whether it is of a feed that had none of these addresses.
-    pub fn has_only_others_than(&self, mut addresses: impl Iterator<Item = Address>) -> bool {
-        !self.by_tag.is_empty() && !addresses.any(|it| self.by_tag.contains_key(&tag(&it)))
-    }
-
     pub fn start(&self) -> Cursor {
         self.start
     }

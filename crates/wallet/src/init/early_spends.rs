@@ -1,25 +1,59 @@
-//! In a new head, a replaced key can spend until the owner replaces it there too. Its holder could pay
-//! in and take back the same money again and again, and the feed would have each payment credited.
+//! For a new journal of accounts that a release up to 0.9.0 has brought over from an earlier head.
+//!
+//! A key that was replaced there could spend here until its owner replaced it again. Its holder could
+//! pay in and take back the same money again and again, and the feed would have each payment credited.
 
-use anyhow::{Context, Result, bail};
-use headwater_format::Address;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_format::{Address, HeadId};
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
-use tokio::sync::watch;
 
 use crate::cursors::write_incoming;
 use crate::incoming::first_kept;
-use crate::questions::Members;
 use crate::verifier::Depth;
 use crate::{Node, Setup};
 
 impl Setup {
-    /// For an account whose first key was replaced, once it has its key in this head. If it
-    /// `has_moved`, its wallet may have spent since, so only what came before its balances counts.
-    pub async fn require_no_early_spend(&self, account: Address, has_moved: bool) -> Result<()> {
-        let name = self.signers.iter().find(|it| it.1.address == account).map(|it| it.0);
-        let Some(name) = name.filter(|it| !self.feed_starts.contains_key(*it)) else {
-            return Ok(());
-        };
+    /// The book has adopted the ids of these `heads`.
+    pub(super) async fn require_no_revived_key(&self, heads: &BTreeSet<HeadId>) -> Result<()> {
+        let ((members, _senders), verifier) = (self.members(), &self.verifier);
+        for (name, signer) in &self.signers {
+            let (account, first) = (signer.address, signer.address.account);
+            if heads.is_empty() || first.is_none() {
+                continue;
+            }
+            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            let asked = members.ask(ask).await;
+            let asked =
+                asked.with_context(|| format!("no member shows the key of `accounts.{name}`"));
+            if asked?.record.key == first {
+                ensure!(
+                    first == Some(signer.key.public()),
+                    "the first key of `accounts.{name}`, which was replaced, can spend again in this \
+                     head: run `headwater rekey {account} --new-key KEY` here, and then this command"
+                );
+            } else if !self.feed_starts.contains_key(name) {
+                let mut has_moved = false;
+                for head in heads {
+                    let ask = |it: Node| async move {
+                        verifier.has_moved(&it.client, account.named(*head)).await
+                    };
+                    has_moved |= members.ask(ask).await?;
+                }
+                self.require_no_early_spend((name, account), has_moved).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// If the account `has_moved`, its wallet may have spent since, so only what came before its
+    /// balances counts.
+    async fn require_no_early_spend(
+        &self,
+        (name, account): (&str, Address),
+        has_moved: bool,
+    ) -> Result<()> {
         let last = self.last_spend(account, has_moved).await;
         let last = last.with_context(|| {
             format!("no member shows what `accounts.{name}` has spent in this head")
@@ -36,10 +70,7 @@ impl Setup {
     }
 
     async fn last_spend(&self, account: Address, has_moved: bool) -> Result<Option<u64>> {
-        let (remotes, link) =
-            (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
-        let (members, verifier) =
-            (Members::new(remotes.1, self.verifier.clone(), link.1), &self.verifier);
+        let ((members, _senders), verifier) = (self.members(), &self.verifier);
         let depth = Depth { since: 0, can_check: false, follows: false, limit: None };
         let (end, mut next, mut last) = (members.newest_saved().await?, 1, None);
         while next <= end {

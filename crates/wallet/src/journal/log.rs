@@ -11,7 +11,7 @@ use headwater_files::{Readers, make_way, replace};
 use headwater_format::HeadId;
 
 /// It is full once it has grown by this much, and has doubled.
-const GROWTH_BYTES: usize = 16 << 20;
+const GROWTH_BYTES: usize = 6 << 20;
 /// A sync is quicker if the file does not grow. So one that gets many small commits grows ahead.
 const PADDING_BYTES: usize = 128 << 10;
 const PADDED_FROM_COMMIT: u64 = 256;

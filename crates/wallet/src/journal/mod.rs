@@ -3,6 +3,7 @@
 //! Neither can make an id be paid twice, whatever it holds. Damage is named, and the wallet goes on.
 
 mod log;
+mod old_store;
 mod released;
 mod seal;
 mod store;
@@ -22,6 +23,7 @@ use headwater_format::{Address, HeadId};
 
 use crate::archives::{self, Archived};
 pub(crate) use log::Log;
+pub(crate) use old_store::OldStore;
 pub(crate) use released::OLD_TABLE;
 pub(crate) use seal::Seal;
 pub use store::Store;
@@ -31,7 +33,6 @@ const DRAFT_FOLDER: &str = "new-cache";
 pub(crate) const CACHE_FOLDER: &str = "cache";
 /// A new volume has this folder at its top, and only root may look into it.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
-const TABLE: &str = "book";
 
 pub struct Journal {
     folder: PathBuf,
@@ -50,7 +51,6 @@ pub(crate) enum Kind<'a> {
 
 /// What a folder holds.
 pub(crate) struct Contents {
-    pub head: HeadId,
     pub cache: Cache<Store>,
     /// Only a running service has one.
     pub seal: Option<Seal>,
@@ -80,27 +80,27 @@ impl Journal {
     }
 
     /// Makes a journal in a folder that is new or empty, whole or not at all. `fill` gets the folder
-    /// that it is made in, gives the cache its head, and returns the first tasks.
+    /// that it is made in, and gives the cache its head.
     pub(crate) fn create(
         folder: &Path,
         head: HeadId,
-        fill: impl FnOnce(&Path, &mut Cache<Store>) -> Result<Vec<Task>>,
+        fill: impl FnOnce(&Path, &mut Cache<Store>) -> Result<()>,
     ) -> Result<()> {
         create_folder(folder, Readers::OwnerOnly)?;
         let turn = fs::File::open(folder)?;
         turn.lock()?;
         Self::check_is_free(folder)?;
-        // A cache that lacks part of what it is to inherit must not pass for a journal.
+        // A cache that lacks the date of its book must not pass for a journal.
         let draft = folder.join(DRAFT_FOLDER);
         if exists(&draft)? {
             fs::remove_dir_all(&draft)?;
         }
-        let mut cache = Cache::open(Store::open(&draft, TABLE)?)?;
-        let tasks = fill(folder, &mut cache)?;
+        let mut cache = Cache::open(Store::open(&draft)?)?;
+        fill(folder, &mut cache)?;
         cache.write(true)?;
         drop(cache);
         let orders = folder.join("new-orders");
-        Log::write(&orders, head, &tasks)?;
+        Log::write::<Task>(&orders, head, &[])?;
         move_folder(&draft, &folder.join(CACHE_FOLDER))?;
         Ok(move_folder(&orders, &folder.join(ORDERS_FILE))?)
     }
@@ -141,17 +141,6 @@ impl Journal {
             folder.display()
         );
         Ok(())
-    }
-
-    /// One that a new journal is to take the place of, in this head or the next.
-    pub(crate) fn read_earlier(folder: &Path, accounts: &[Address]) -> Result<Contents> {
-        let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
-        let contents = Contents::open(folder, None, Kind::Service(accounts))?;
-        contents
-            .damage
-            .iter()
-            .for_each(|what| tracing::warn!("the old journal was damaged: {what}"));
-        Ok(contents)
     }
 
     pub(crate) fn open(
@@ -251,27 +240,21 @@ impl Contents {
             }
         };
         if found.is_none() {
-            crate::moving::forget_ids(folder, &Vec::from_iter(archives.iter().map(|it| it.head)))?;
+            crate::earlier_heads::forget_ids(
+                folder,
+                &Vec::from_iter(archives.iter().map(|it| it.head)),
+            )?;
             cache.begin(head)?;
             if let Kind::Service(accounts) = kind {
                 archives::list_in(&mut cache, &archives, accounts)?;
             }
         }
         // A cache that was set aside has lost these.
-        if let settled_ms @ 1.. = crate::EarlierHeads::read(folder)?.settled_ms {
+        if let settled_ms @ 1.. = crate::earlier_heads::EarlierHeads::read(folder)?.settled_ms {
             cache.note_earlier_settlement(settled_ms)?;
         }
         archives.iter().try_for_each(|it| cache.note_earlier_settlement(it.settled_ms))?;
-        Ok(Self {
-            head,
-            cache,
-            seal: None,
-            tasks,
-            archives,
-            old_addresses,
-            may_have_forgotten,
-            damage,
-        })
+        Ok(Self { cache, seal: None, tasks, archives, old_addresses, may_have_forgotten, damage })
     }
 }
 
@@ -296,10 +279,13 @@ fn open_cache(
     damage: &mut Vec<String>,
 ) -> Result<Option<(Cache<Store>, Option<HeadId>)>> {
     let open = || {
-        let Some(rows) = Store::open_unless_only(path, TABLE, OLD_TABLE)? else { return Ok(None) };
+        if !old_store::carry_over(path)? {
+            return Ok(None);
+        }
+        let rows = Store::open(path)?;
         let cache = match kind {
             Kind::Service(_) => Cache::open(rows)?,
-            Kind::Command(check) => check(rows.with_short_log(TABLE)?)?,
+            Kind::Command(check) => check(rows)?,
         };
         cache.head().map(|head| Some((cache, head)))
     };
@@ -347,7 +333,7 @@ fn check_head(folder: &Path, found: HeadId, head: HeadId) -> Result<()> {
     let name = folder.display();
     ensure!(
         found == head,
-        "the journal in {name} is for another head: for this one, make a new journal with `headwater wallet init --after`"
+        "the journal in {name} is for another head: for this one, make a new journal with `headwater wallet init --after-head`"
     );
     Ok(())
 }

@@ -11,7 +11,7 @@ use headwater_book::{Cache, Task};
 use headwater_format::{Address, HeadId};
 
 use super::{
-    CACHE_FOLDER, Kind, Log, ORDERS_FILE, Store, TABLE, check_head, existing, exists,
+    CACHE_FOLDER, Kind, Log, ORDERS_FILE, OldStore, Store, check_head, existing, exists,
     explain_damage, move_folder, tables,
 };
 
@@ -53,7 +53,8 @@ pub fn import(
     };
     let mut caches = Vec::new();
     for name in existing(folder, OLD_CACHES)? {
-        match Store::open(&folder.join(name), OLD_TABLE).and_then(|it| Ok((old::head_of(&it)?, it)))
+        match OldStore::open(&folder.join(name), OLD_TABLE)
+            .and_then(|it| Ok((old::head_of(&it)?, it)))
         {
             Ok((head, rows)) => caches.push((name, head, rows)),
             Err(why) => complain(name, why)?,
@@ -73,7 +74,7 @@ pub fn import(
 
     let path = folder.join(CACHE_FOLDER);
     exists(&path)?.then(|| fs::remove_dir_all(&path)).transpose()?;
-    let mut import = Import::new(Cache::open(Store::open(&path, TABLE)?)?, head);
+    let mut import = Import::new(Cache::open(Store::open(&path)?)?, head);
     for (name, _, rows) in &caches {
         let imported = if is_command { import.cache_of_command(rows) } else { import.cache(rows) };
         imported.or_else(|why| complain(name, why))?;

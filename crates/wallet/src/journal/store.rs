@@ -1,62 +1,49 @@
-//! The embedded store under the cache.
+//! The store under the cache.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::{io, path::Path};
 
-use headwater_book::Rows;
-use headwater_table::Table;
+use headwater_book::{Durable, Rows, Written};
+use headwater_pile::{Pile, Settings};
 use parking_lot::Mutex;
 
-/// With whether it must be durable.
-type Write = Arc<(BTreeMap<Vec<u8>, Vec<u8>>, bool)>;
+type Write = Arc<(Written, Durable)>;
+
+/// In the cache's folder. Releases before 0.10.0 have their [own files](super::old_store) there.
+pub const ROWS_FOLDER: &str = "rows";
 
 /// A clone is the same store.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
 struct Shared {
-    table: Table,
+    pile: Pile,
     queue: Mutex<Queue>,
-    /// How many writes the table has had. It is held during each.
+    /// How many writes the pile has had. It is held during each.
     written: Mutex<u64>,
 }
 
 #[derive(Default)]
 struct Queue {
     is_deferred: bool,
-    /// Each stays until the table has it.
+    /// Each stays until the pile has it.
     writes: VecDeque<Write>,
     count: u64,
 }
 
 impl Store {
-    fn new(table: Table) -> Self {
-        Self(Arc::new(Shared { table, queue: Mutex::default(), written: 0.into() }))
+    /// `cache` is the cache's folder.
+    pub fn open(cache: &Path) -> io::Result<Self> {
+        Self::at(&cache.join(ROWS_FOLDER))
     }
 
-    pub fn open(folder: &Path, table: &str) -> io::Result<Self> {
-        Table::open(folder, table).map(Self::new)
+    pub(super) fn at(folder: &Path) -> io::Result<Self> {
+        let pile = Pile::open(folder, Settings::new(Self::HASHED))?;
+        Ok(Self(Arc::new(Shared { pile, queue: Mutex::default(), written: 0.into() })))
     }
 
-    pub fn open_unless_only(folder: &Path, table: &str, other: &str) -> io::Result<Option<Self>> {
-        Ok(Table::open_unless_only(folder, table, other)?.map(Self::new))
-    }
-
-    pub fn with_short_log(self, table: &str) -> io::Result<Self> {
-        let shared = Arc::into_inner(self.0).expect("it has just been opened");
-        shared.table.with_short_log(table).map(Self::new)
-    }
-
-    pub fn sibling(&self, table: &str) -> io::Result<Self> {
-        self.table().sibling(table).map(Self::new)
-    }
-
-    pub(super) fn table(&self) -> &Table {
-        &self.0.table
-    }
-
-    /// From now on a write can be read at once, and reaches the table only by [`Self::write_through`].
+    /// From now on a write can be read at once, and reaches the pile only by [`Self::write_through`].
     pub(crate) fn defer(&self) {
         self.0.queue.lock().is_deferred = true;
     }
@@ -65,12 +52,17 @@ impl Store {
         self.0.queue.lock().count
     }
 
-    /// Returns once the table has the first `count` writes.
+    /// Returns once the pile has the first `count` writes.
     pub(crate) fn write_through(&self, count: u64) -> io::Result<()> {
         let mut written = self.0.written.lock();
         while *written < count {
             let write = self.0.queue.lock().writes[0].clone();
-            self.table().write(&write.0, write.1)?;
+            self.0.pile.write(&write.0)?;
+            match write.1 {
+                Durable::Later => {}
+                Durable::Soon => self.0.pile.sync_soon(),
+                Durable::Now => self.0.pile.sync()?,
+            }
             self.0.queue.lock().writes.pop_front();
             *written += 1;
         }
@@ -79,27 +71,30 @@ impl Store {
 }
 
 impl Rows for Store {
-    /// 32 MiB.
-    const FILTER_WORDS: usize = 4 << 20;
+    const CHECKS_READS: bool = true;
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let queued = self.0.queue.lock().writes.iter().rev().find_map(|it| it.0.get(key).cloned());
-        queued.map_or_else(|| self.table().get(key), |it| Ok(Some(it)))
+        queued.map_or_else(|| self.0.pile.get(key), |it| Ok(Some(it)))
     }
 
     fn scan(&self, first: &[u8], visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
         self.write_through(self.writes())?;
-        self.table().scan(first.., visit)
+        self.0.pile.scan(first, visit)
     }
 
-    fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()> {
+    fn write(&mut self, rows: Written, durable: Durable) -> io::Result<()> {
         let is_deferred = {
             let mut queue = self.0.queue.lock();
-            queue.writes.push_back((rows, is_durable).into());
+            queue.writes.push_back((rows, durable).into());
             queue.count += 1;
             queue.is_deferred
         };
         if is_deferred { Ok(()) } else { self.write_through(self.writes()) }
+    }
+
+    fn warm(&self, keys: &[[u8; 17]]) {
+        self.0.pile.warm(keys.iter().map(|it| &it[..]));
     }
 }
 
@@ -108,14 +103,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_deferred_write_is_read_at_once_and_reaches_the_table_in_its_turn() {
+    fn a_deferred_write_is_read_at_once_and_reaches_the_pile_in_its_turn() {
         let folder = tempfile::tempdir().unwrap();
-        let mut store = Store::open(folder.path(), "rows").unwrap();
+        let mut store = Store::open(folder.path()).unwrap();
         store.defer();
-        (1..=3).for_each(|value| store.write([(vec![0], vec![value])].into(), false).unwrap());
+        (1..=3).for_each(|value| {
+            store
+                .write(Written::from_iter([([0][..].into(), vec![value])]), Durable::Later)
+                .unwrap()
+        });
         for count in 0..=2 {
             store.write_through(count.into()).unwrap();
-            assert_eq!(store.table().get(&[0]).unwrap(), (count > 0).then(|| vec![count]));
+            assert_eq!(store.0.pile.get(&[0]).unwrap(), (count > 0).then(|| vec![count]));
             assert_eq!(store.get(&[0]).unwrap(), Some(vec![3]));
         }
         let mut seen = Vec::new();

@@ -10,7 +10,7 @@ use headwater_book::old::{self, Import, Memo};
 use headwater_book::{Ending, IdHash, Order, Rows, Task, Unpaid, short_hash};
 use headwater_format::{Address, EntryId, HeadId, Rejection, Transfer, TransferId, decode};
 
-use super::{Store, in_use, try_lock};
+use super::{OldStore, Store, in_use, try_lock};
 
 const VERSION: u8 = 2;
 const TABLES_FOLDER: &str = "tables";
@@ -49,8 +49,8 @@ enum EndingRow {
 
 pub struct Tables {
     pub head: HeadId,
-    open: Store,
-    ended: Store,
+    open: OldStore,
+    ended: OldStore,
     _lock: File,
 }
 
@@ -106,11 +106,11 @@ fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
     }
 }
 
-fn open_tables(folder: &Path) -> Result<(Store, Store, HeadId)> {
-    let open = Store::open(&folder.join(TABLES_FOLDER), "open")?;
+fn open_tables(folder: &Path) -> Result<(OldStore, OldStore, HeadId)> {
+    let open = OldStore::open(&folder.join(TABLES_FOLDER), "open")?;
     let ended = open.sibling("ended")?;
     let commits: u64 = decode(&fs::read(folder.join(COMMITS_FILE))?)?;
-    let check = |table: &Store| {
+    let check = |table: &OldStore| {
         let (version, head): (u8, _) =
             decode(&table.get(b"#identity")?.context("a table is lost")?)?;
         ensure!(version == VERSION, "its version is {version}");
@@ -127,7 +127,7 @@ enum Row<'a> {
     Other(Key),
 }
 
-fn for_each_row(table: &Store, mut visit: impl FnMut(Row, &[u8]) -> Result<()>) -> Result<()> {
+fn for_each_row(table: &OldStore, mut visit: impl FnMut(Row, &[u8]) -> Result<()>) -> Result<()> {
     let mut outcome = Ok(());
     let mut read = |key: &[u8], value: &[u8]| match key.strip_prefix(KEY_PREFIX) {
         Some(key) => visit(Row::Other(decode(key)?), value),
@@ -143,7 +143,7 @@ fn for_each_row(table: &Store, mut visit: impl FnMut(Row, &[u8]) -> Result<()>) 
 
 /// Also returns the ids whose endings history had yet to show.
 fn read_open(
-    table: &Store,
+    table: &OldStore,
     accounts: &[Address],
     import: &mut Import<Store>,
 ) -> Result<(Vec<Task>, HashSet<IdHash>)> {
@@ -198,7 +198,7 @@ fn read_open(
 }
 
 fn read_ended(
-    table: &Store,
+    table: &OldStore,
     owed: &HashSet<IdHash>,
     import: &mut Import<Store>,
     tasks: &mut Vec<Task>,

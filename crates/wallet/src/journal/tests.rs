@@ -1,6 +1,6 @@
 use std::os::unix::fs::FileExt;
 
-use headwater_book::{IdHash, Rows, Source};
+use headwater_book::{Durable, IdHash, Rows, Source};
 use headwater_format::TransferId;
 
 use super::*;
@@ -30,7 +30,7 @@ pub fn task(id: &str) -> Task {
 }
 
 fn create(folder: &Path) -> Result<()> {
-    Journal::create(folder, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| Vec::new())?))
+    Journal::create(folder, HEAD, |_, cache| Ok(cache.begin(HEAD)?))
 }
 
 /// Its cache has had three commits. Gives the sum of its rows before them, and after each.
@@ -43,9 +43,10 @@ fn used_journal() -> (tempfile::TempDir, Vec<u128>) {
         cache.list_source(Source::Unknown(TransferId([number; 32]))).unwrap();
         seal.unwrap().set(Some(cache.sum())).unwrap();
         sums.push(cache.sum());
-        drop(cache);
         if number == 0 {
-            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().table().flush().unwrap();
+            // Enough to leave the log when the cache closes. No row of the cache's is among them.
+            let filler = (0..20u8).map(|at| ([b'b', at][..].into(), vec![at; 60_000]));
+            cache.rows().clone().write(filler.collect(), Durable::Now).unwrap();
         }
     }
     open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();
@@ -170,23 +171,36 @@ fn a_file_of_orders_that_has_grown_ahead_has_them_all_and_no_damage() {
     assert_eq!((contents.tasks, contents.damage), (tasks, vec![]));
 }
 
+/// As releases 0.8.0 and 0.9.0 kept it, with the row that `is_lost` left out.
+fn put_into_old_store(folder: &Path, is_lost: impl Fn(&[u8]) -> bool) {
+    let (path, mut rows) = (folder.join(CACHE_FOLDER), std::collections::BTreeMap::new());
+    let take =
+        |key: &[u8], row: &[u8]| is_lost(key) || rows.insert(key.into(), row.into()).is_none();
+    Store::open(&path).unwrap().scan(&[], take).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    headwater_table::Table::open(&path, old_store::TABLE).unwrap().write(&rows, true).unwrap();
+}
+
 #[test]
-fn a_long_log_is_emptied_and_nothing_is_lost_before_or_after() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join(CACHE_FOLDER);
-    let open = || Store::open(&path, TABLE).unwrap().with_short_log(TABLE).unwrap();
-    for numbers in [0..20_000, 20_000..20_010, 20_010..40_000, 40_000..40_000u32] {
-        let (mut rows, mut count) = (open(), 0);
-        rows.scan(&[], |_, _| {
-            count += 1;
-            true
-        })
-        .unwrap();
-        assert_eq!(count, numbers.start);
-        let row = |number: u32| (number.to_be_bytes().into(), rand::random::<[u8; 128]>().into());
-        rows.write(numbers.map(row).collect(), true).unwrap();
+fn a_cache_in_the_old_store_is_carried_over_whole_wherever_that_is_interrupted() {
+    let (folder, sums) = used_journal();
+    let (path, old) = (folder.path().join(CACHE_FOLDER), tempfile::tempdir().unwrap());
+    put_into_old_store(folder.path(), |_| false);
+    copy_folder(&path, old.path());
+    fs::create_dir(path.join("new-rows")).unwrap();
+    fs::write(path.join("new-rows/contents"), "half").unwrap();
+    for _ in 0..2 {
+        let Contents { cache, damage, may_have_forgotten, .. } = open(folder.path()).unwrap().1;
+        assert_eq!((cache.sum(), damage, may_have_forgotten), (sums[3], vec![], false));
+        assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+        copy_folder(&old.path().join("keyspaces"), &path.join("keyspaces"));
     }
-    let logs =
-        files_in(&path).into_iter().filter(|it| it.extension().is_some_and(|it| it == "jnl"));
-    assert!(logs.map(|it| fs::metadata(it).unwrap().len()).sum::<u64>() < 1 << 20);
+}
+
+#[test]
+fn an_old_store_that_has_lost_a_row_is_set_aside() {
+    let (folder, sums) = used_journal();
+    put_into_old_store(folder.path(), |key| key.starts_with(b"ms") && key.ends_with(&[1; 32]));
+    let Contents { cache, damage, may_have_forgotten, .. } = open(folder.path()).unwrap().1;
+    assert!(cache.sum() == sums[0] && may_have_forgotten && damage[0].contains("do not add up"));
 }

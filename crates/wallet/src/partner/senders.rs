@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use headwater_book::{IdHash, Sender, Task};
-use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::Hash;
 use reqwest::Method;
 use serde::Deserialize;
@@ -53,10 +52,8 @@ pub async fn learn(service: &ServiceState) -> Option<()> {
                     vouched.for_each(|(key, _)| _ = held.remove(key));
                     service.core.inspect(move |wallet| follow(wallet, words)).await?
                 }
-                Err(error) => {
-                    // Release 0.8.0 keeps no tokens with its orders.
-                    let code = error.downcast_ref::<ApiError>().map(|it| it.code);
-                    has_answered = code == Some(ErrorCode::NotFound);
+                Err(_) => {
+                    has_answered = false;
                     break;
                 }
             }

@@ -45,6 +45,10 @@ impl ServiceState {
             Refusal::Barred(bar) if !may_know(grant, *bar) => {
                 ApiError::new(ErrorCode::NotReady, BARRED)
             }
+            // They may be another account's.
+            Refusal::Rivals { .. } if grant.accounts().is_some() => {
+                explain_refusal(id, &Refusal::Rivals { payments: Vec::new() })
+            }
             refusal => explain_refusal(id, refusal),
         })
     }

@@ -13,13 +13,12 @@ use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 use tokio::time::timeout;
 
-use super::{Caller, Routes, Shared, unreadable};
+use super::{Caller, Routes, Shared, stopping, unreadable};
 use crate::cursors::Asked;
 use crate::ended::Reader;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::partner::is_stopped;
 use crate::questions::api_error;
-use crate::readers;
 use crate::report::PaymentJson;
 
 /// How long a list waits for the book to be read to its end.
@@ -101,7 +100,6 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     if !has_had_all {
         return Err(Asked::read_again(reader.start).into());
     }
-    let is_read = service.read_book(READ_PATIENCE).await?;
     let look = || {
         let (failures, mut reader) = (service.failures.clone(), reader.clone());
         service.inspect(move |wallet| -> Result<_> {
@@ -115,7 +113,14 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     };
     let mut unasked = service.unasked.subscribe();
     let first_unasked = *unasked.borrow();
-    let mut seen = look().await??;
+    // Reading the book takes the read barrier, which a full page has no use for.
+    let (mut seen, is_read) = match look().await? {
+        Ok(seen @ (_, _, Some(_), None)) if seen.1.len() == limit => (seen, false),
+        _ => {
+            let is_read = service.read_book(READ_PATIENCE).await?;
+            (look().await??, is_read)
+        }
+    };
     // A reader gets each id only once, so the partner should first say if it knows better.
     if let Some(&(last, ..)) = seen.1.iter().rfind(|it| is_stopped(&it.2))
         && first_unasked.is_some_and(|it| it <= last)
@@ -167,49 +172,31 @@ async fn list_incoming(
     let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers).await?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
-    // A customer's own reading credits nobody. A reader that gets an error is still waiting for its income.
+    // A customer's own reading credits nobody.
     let is_firms = service.sub_accounts.origin(&grant).is_none();
     let (account, token) = (service.accounts[name].address, grant.token());
-    let reader = is_firms.then_some(readers::Reader { account, part, asset: lens.asset, token });
-    if let Some(reader) = &reader {
-        service.readers.note(reader, false).await.map_err(no_feed)?;
-        service.readers.enter(reader, &service.core).await.map_err(no_feed)?;
-    }
     let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     let feed = feed.for_caller(grant.as_ref().into(), service.sealing(&grant, name));
-    let is_behind = |it| service.backlog.has_reader(&service.accounts[name], it);
-    let is_behind = reader.as_ref().is_some_and(is_behind);
-    let (mut places, wants_all) = match query.from.as_deref() {
-        None => (Places::new(Cursor::default(), []), true),
+    let mut places = match query.from.as_deref() {
+        None => Places::new(Cursor::default(), []),
         Some(FROM_NOW) => {
             let now = members.newest_saved().await.map_err(no_feed)?;
-            (Places::new(Cursor::start_of(now + 1), []), false)
+            Places::new(Cursor::start_of(now + 1), [])
         }
-        Some(cursor) => feed.places_in(cursor, is_behind)?,
+        Some(cursor) => feed.places_in(cursor)?,
     };
     feed.meet(&mut places);
-    let gap = (wants_all && is_behind).then(|| feed.cursor(&places));
-    let wait = if gap.is_some() { Duration::ZERO } else { wait };
     let page = feed.read(&mut places, limit, wait).await;
     let has_passed_some =
         page.iter().flat_map(|it| &it.payments).any(|it| places.may_have_had(&it.address, it.at));
     if is_firms {
-        let given = page.as_ref().ok().filter(|_| gap.is_none() && !has_passed_some);
+        let given = page.as_ref().ok().filter(|_| !has_passed_some);
         service.feed_lags.note((account, token), (part, lens), given);
     }
     let page = match page {
         Ok(page) => page,
         Err(error) => return Err(offer_what_is_kept(error, places, &feed)),
     };
-    // History that is gone in this head is a wider gap, so that error goes first.
-    if let Some(again) = gap {
-        let message = format!(
-            "this feed lacks what the account got in the head before, and shows a moved balance as a \
-             `sweep`. Nothing shows that this token has read that head's feed to its end: do so at a \
-             wallet there, or credit it from a statement, and go on with from={again}"
-        );
-        return Err(ApiError::new(ErrorCode::Pruned, message).resuming_from(again).into());
-    }
     if has_passed_some {
         places.accept_strangers();
         let again = feed.cursor(&places);
@@ -219,18 +206,11 @@ async fn list_incoming(
         );
         return Err(ApiError::new(ErrorCode::Conflict, message).resuming_from(again).into());
     }
-    if let Some(reader) = &reader
-        && page.payments.is_empty()
-        && query.from.as_deref() != Some(FROM_NOW)
-        && members.verifier.settled().is_some_and(|last| page.next.snapshot > last)
-    {
-        service.readers.note(reader, true).await.map_err(no_feed)?;
-    }
     places.advance(&feed.sources, page.next);
     let next = feed.cursor(&places);
     let caught_up = page.caught_up;
-    let account = service.accounts[name].address;
-    let unlisted = service.inspect(move |it| it.unlisted_formers(account)).await?;
+    let unlisted = service.core.inspect_book(move |it| it.unlisted_formers(account));
+    let unlisted = unlisted.await.ok_or_else(stopping)?;
     let left_out = [feed.left_out, unlisted].concat();
     Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out }))
 }

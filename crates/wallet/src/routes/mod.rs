@@ -21,7 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::middleware::{from_fn_with_state, map_request_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_request_with_state};
+use axum::response::Response;
 use axum::{Extension, Router};
 use headwater_client::api::{ApiError, ErrorCode, HEAD_HEADER};
 use headwater_format::Address;
@@ -43,23 +44,42 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let issuer = service.clone();
     let access = access.with_issued(move |token| issuer.sub_accounts.grant(token));
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
-    let in_head = map_request_with_state(service.clone(), require_head);
     let reads = orders::reads().merge(lists::incoming_routes()).merge(holdings::routes());
     let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
     let orders = orders::routes().merge(sub_accounts::routes());
-    let unrevoked = from_fn_with_state(service.clone(), tokens::refuse_replaced);
-    let with_room = from_fn_with_state(service.clone(), room::hold_body);
-    let [orders, reads] =
-        [orders, reads].map(|it| it.route_layer(unrevoked.clone()).route_layer(with_room.clone()));
-    let partners = sub_accounts::changes().merge(senders::routes().route_layer(with_room));
-    let [whole, orders, reads, partners] =
-        [whole, orders, reads, partners].map(|it| it.layer(in_head.clone()));
+    let partners = sub_accounts::changes()
+        .merge(senders::routes().route_layer(from_fn_with_state(service.clone(), with_room)));
+    let in_head = map_request_with_state(service.clone(), require_head);
+    let [whole, partners] = [whole, partners].map(|it| it.layer(in_head.clone()));
+    let [orders, reads] = [orders, reads]
+        .map(|it| it.route_layer(from_fn_with_state(service.clone(), for_customers)));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
         .merge(access.guard(Scope::Pay, partners))
         .merge(access.guard_by_account(Scope::Read, reads))
         .merge(access.guard_by_account(Scope::Pay, orders));
     problem::with_fallbacks(all).with_state(service)
+}
+
+/// All the checks of the routes that a customer may call. They are one layer, as each layer costs a
+/// lone order about a twentieth of its CPU.
+async fn for_customers(
+    service: Shared,
+    Extension(grant): Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let request = require_head(service.clone(), request).await?;
+    let (request, _share) = service.hold_body(request).await?;
+    match service.sub_accounts.origin(&grant) {
+        Some(made) => Box::pin(tokens::refuse_replaced(&service, made, request, next)).await,
+        None => Ok(next.run(request).await),
+    }
+}
+
+async fn with_room(State(service): Shared, request: Request, next: Next) -> Result<Response> {
+    let (request, _share) = service.hold_body(request).await?;
+    Ok(next.run(request).await)
 }
 
 /// An id means nothing in another head, where it could be paid once more.
@@ -124,7 +144,7 @@ impl ServiceState {
     fn sealing(&self, grant: &Grant, name: &str) -> Sealing {
         let first_seen = self.core.members.verifier.first_seen().unwrap_or(u64::MAX);
         Sealing {
-            plain_through: grant.accounts().map(|_| first_seen.max(self.plain_cursors.through())),
+            plain_through: grant.accounts().map(|_| first_seen),
             ..self.accounts[name].sealing
         }
     }

@@ -124,8 +124,14 @@ impl OrderBody {
 impl ServiceState {
     /// Finds out what [`Self::order`] needs to judge these.
     pub(super) async fn prepare(&self, grant: &Grant, orders: &mut [OrderBody]) -> Result<()> {
-        self.look_for_assets(grant, orders).await?;
-        self.look_for_moves(grant, orders).await
+        let (manifest, verifier) = (self.manifest(), &self.core.members.verifier);
+        let is_known = |to| verifier.known_payee(to).is_ok();
+        if orders.iter().all(|it| it.fits(&manifest) && it.to.is_none_or(is_known)) {
+            return Ok(());
+        }
+        // Boxed, or every request would carry the room that their proofs need.
+        Box::pin(self.look_for_assets(grant, orders)).await?;
+        Box::pin(self.look_for_moves(grant, orders)).await
     }
 
     /// A mistake tells a caller that its id is unused. So an asset that the manifest lacks is one only
@@ -198,7 +204,7 @@ impl ServiceState {
     pub(super) fn order(
         &self,
         (grant, headers): (&Grant, &HeaderMap),
-        mut body: OrderBody,
+        body: &mut OrderBody,
         kind: Kind,
     ) -> Result<(Request, Option<Problem>)> {
         body.refuse_strays(kind)?;
@@ -207,19 +213,19 @@ impl ServiceState {
         }
         let reference = std::mem::take(&mut body.reference).into_bytes();
         let order = match kind.ends_an_offer() {
-            true => self.ending(grant, &body, kind, reference)?,
-            false => self.spending(grant, &body, kind, reference)?,
+            true => self.ending(grant, body, kind, reference)?,
+            false => self.spending(grant, body, kind, reference)?,
         };
         // The partner has taken it, and has told its caller that it is pending.
         let is_handed_over = grant.accounts().is_none()
             && (body.ordered_with.is_some() || headers.contains_key(callers::HEADER));
-        let mistake = if is_handed_over { None } else { self.mistake_in(&body, &order) };
+        let mistake = if is_handed_over { None } else { self.mistake_in(body, &order) };
         let handed = body.ordered_by.as_deref().map(|id| {
             let id = SeriesId::read(id).filter(|_| grant.accounts().is_none());
             id.ok_or_else(|| bad("`ordered_by` is only for the wallet's partner"))
         });
         let handed = handed.transpose()?;
-        let named = body.ordered_with.unwrap_or_else(|| callers::in_header(headers));
+        let named = body.ordered_with.take().unwrap_or_else(|| callers::in_header(headers));
         let (token, senders) = match self.sub_accounts.origin(grant) {
             Some(made) => (Some(made.id()), Vec::new()),
             None => (handed, callers::of_request(&self.access, grant, &named, handed)),
@@ -235,7 +241,7 @@ impl ServiceState {
         };
         let created_at_ms = body.created_at.map(|Date(time)| time.0);
         let request = Request {
-            id: body.id.0,
+            id: std::mem::take(&mut body.id.0),
             action,
             created_at_ms,
             valid_until: body.valid_until.map(|it| it.0),
@@ -244,8 +250,23 @@ impl ServiceState {
             senders,
             arrived_ms: Some(Time::now().0),
             only_asks: false,
+            is_lone: false,
         };
         Ok((request, mistake))
+    }
+
+    /// The answer to an order that [`Self::order`] has refused. A mistake tells a caller that its id is
+    /// unused. But an earlier head may have paid it, to an address or in an asset that this one lacks.
+    pub(super) async fn refuse(&self, grant: &Grant, order: &OrderBody, why: Problem) -> Problem {
+        if why.0.code != ErrorCode::BadRequest || !grant.may_create(&order.id.0) {
+            return why;
+        }
+        match Box::pin(self.look_up(grant, order, Instant::now())).await {
+            Ok(Err(doubt @ Refusal::HistoryGone { .. })) => {
+                explain_refusal(&order.id.0, &doubt).into()
+            }
+            _ => why,
+        }
     }
 
     fn mistake_in(&self, body: &OrderBody, order: &Order) -> Option<Problem> {

@@ -2,11 +2,15 @@
 //! mistaken for a failed payment.
 
 use std::collections::{BTreeMap, HashSet};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
-use headwater_book::{Action, Delay, Kind, Order, Refusal, Reply, Request, Rest, Sender};
+use headwater_book::{Action, Delay, Keyed, Kind, Order, Refusal, Reply, Request, Rest, Sender};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
@@ -14,12 +18,14 @@ use headwater_http::problem::{Problem, Result};
 use headwater_http::{Connection, Scope};
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::causes::{BARRED, at, may_know};
 use super::order_body::{OrderBody, PATHS};
 use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
-use crate::core::{Ticket, Wallet};
+use crate::core::{Allowance, Ticket, Wallet};
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
@@ -27,6 +33,9 @@ pub const BATCHES: &str = "/v1/batches";
 const MAX_BATCH: usize = 10_000;
 /// Holds that many orders with the longest fields.
 pub const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A longer one takes most of a millisecond to read and to answer, so other requests and the link to the
+/// member move to another thread meanwhile.
+const LONG_BATCH_BYTES: usize = 8 << 10;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 /// A whole batch needs a list of its accounts' entries, however soon its caller wants a reply.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(10);
@@ -104,7 +113,10 @@ pub fn routes() -> Routes {
                         body: Body| {
                 let mut order = body.json()?;
                 service.prepare(&grant, std::slice::from_mut(&mut order)).await?;
-                let (request, mistake) = service.order((&grant, &headers), order, kind)?;
+                let (request, mistake) = match service.order((&grant, &headers), &mut order, kind) {
+                    Ok(read) => read,
+                    Err(why) => return Err(service.refuse(&grant, &order, why).await),
+                };
                 let mistaken = Vec::from_iter(mistake.map(|it| (&request, it)));
                 if let Some(refusal) = service.refusals(&grant, mistaken).await?.pop().flatten() {
                     return Err(refusal);
@@ -155,21 +167,41 @@ async fn batch(
     Query(query): Query<WaitQuery>,
     headers: HeaderMap,
     request: axum::extract::Request,
-) -> Result<Json<BatchReport>> {
+) -> Result<Response> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let connection = Connection::of(request.extensions()).clone();
-    let BatchBody { mut payments, whole, rest } = (Body::up_to(MAX_BATCH_BYTES, request).await?)
-        .json_with_list(|Problem(error), index| error.about(index).into())?;
+    let body = Body::up_to(MAX_BATCH_BYTES, request).await?;
+    let is_long = body.0.len() > LONG_BATCH_BYTES;
+    let mut answering = pin!(async {
+        let report = answer_batch(&service, (grant, headers, connection), body, wait).await?;
+        Ok(Json(report).into_response())
+    });
+    match is_long && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        true => poll_fn(|context| block_in_place(|| answering.as_mut().poll(context))).await,
+        false => answering.await,
+    }
+}
+
+async fn answer_batch(
+    service: &ServiceState,
+    (grant, headers, connection): (Arc<Grant>, HeaderMap, Connection),
+    body: Body,
+    wait: Duration,
+) -> Result<BatchReport> {
+    let BatchBody { mut payments, whole, rest } =
+        { body }.json_with_list(|Problem(error), index| error.about(index).into())?;
     let _room = service.room_for(&connection, payments.len())?;
     service.prepare(&grant, &mut payments).await?;
     let (mut requests, mut mistakes, mut ids) = (Vec::new(), Vec::new(), HashSet::new());
-    for (index, body) in payments.into_iter().enumerate() {
+    for (index, mut body) in payments.into_iter().enumerate() {
         if !ids.insert(body.id.0.clone()) {
             return Err(at(index)(bad("an earlier payment has the same `id`")));
         }
         let kind = body.kind.unwrap_or(Kind::Payment);
-        let (request, mistake) =
-            service.order((&grant, &headers), body, kind).map_err(at(index))?;
+        let (request, mistake) = match service.order((&grant, &headers), &mut body, kind) {
+            Ok(read) => read,
+            Err(why) => return Err(at(index)(service.refuse(&grant, &body, why).await)),
+        };
         requests.push(request);
         mistakes.extend(mistake.map(|it| (index, it)));
     }
@@ -183,23 +215,24 @@ async fn batch(
     let ids = Vec::from_iter(requests.iter().map(|it| it.id.clone()));
     let rows = requests.into_iter().enumerate().filter(|(index, _)| !refused.contains_key(index));
     let (indexes, requests): (Vec<_>, Vec<_>) = rows.unzip();
-    let is_admitted = service.admit(&grant, &requests, whole).await?;
     if whole {
-        if is_admitted.contains(&false) {
+        if !service.admits_whole(&grant, &requests).await? {
             let message = "a whole batch takes all of its new ids at once, so it must fit into one \
                            second of this token's `transfers_per_s`: send it again later, or raise that";
             return Err(Problem::new(ErrorCode::RateLimited, message));
         }
-        service.take_whole(&grant, (&requests, rest), Instant::now() + wait).await?;
+        Box::pin(service.take_whole(&grant, (&requests, rest), Instant::now() + wait)).await?;
     }
-    let mut admitted = Vec::new();
-    for ((index, request), is_admitted) in indexes.into_iter().zip(requests).zip(is_admitted) {
-        match is_admitted {
-            true => admitted.push(request),
-            false => _ = refused.insert(index, Problem::rate_limited("transfers_per_s")),
+    let allowance = (!whole).then(|| allowance_of(&grant));
+    let settled =
+        service.settle_within(&grant, &requests, Instant::now() + wait, allowance).await?;
+    let (mut admitted, mut replies) = (Vec::new(), Vec::new());
+    for ((index, request), reply) in indexes.into_iter().zip(requests).zip(settled) {
+        match reply {
+            Some(reply) => _ = (admitted.push(request), replies.push(reply)),
+            None => _ = refused.insert(index, Problem::rate_limited("transfers_per_s")),
         }
     }
-    let replies = service.settle(&grant, &admitted, Instant::now() + wait).await?;
     // As an error, so that a caller with the partner's URL turns to that. For a whole batch, that
     // error would say that it was not taken.
     if !whole && replies.contains(&Err(Refusal::StandingBy)) {
@@ -211,7 +244,7 @@ async fn batch(
         Some(Err(Problem(error))) => BatchItem::Refused { id, error },
         None => unreachable!("each order is refused or admitted"),
     };
-    Ok(Json(BatchReport { payments: ids.into_iter().enumerate().map(item).collect() }))
+    Ok(BatchReport { payments: ids.into_iter().enumerate().map(item).collect() })
 }
 
 pub fn reads() -> Routes {
@@ -219,9 +252,15 @@ pub fn reads() -> Routes {
                       Extension(grant): Caller,
                       Path(id),
                       Query(query): Query<IdQuery>| {
-        service.answer(&grant, query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
+        let look = query.request(id, Action::Look);
+        service.answer(&grant, look, query.wait_ms.unwrap_or(0), None).await
     };
     Routes::new().route("/v1/payments/{id}", get(look))
+}
+
+fn allowance_of(grant: &Arc<Grant>) -> Allowance {
+    let grant = grant.clone();
+    Box::new(move || grant.allow_all_transfers(1))
 }
 
 impl IdQuery {
@@ -255,19 +294,13 @@ impl ServiceState {
         }
     }
 
-    /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
-    /// sent again would never get past its first ones.
-    async fn admit(&self, grant: &Grant, orders: &[Request], is_whole: bool) -> Result<Vec<bool>> {
-        let orders = orders.to_vec();
-        let look = move |wallet: &mut Wallet| orders.iter().map(|it| wallet.is_new(it)).collect();
-        let are_new: std::io::Result<Vec<_>> = self.inspect(look).await?;
-        let are_new = are_new.map_err(unreadable)?;
-        let count = are_new.iter().filter(|it| **it).count();
-        let mut places = match is_whole {
-            true => 0..count * usize::from(grant.allow_all_transfers(count)),
-            false => 0..grant.allow_transfers(count),
+    /// Whether the token's rate allows all the new ids of a whole batch.
+    async fn admits_whole(&self, grant: &Grant, orders: &[Request]) -> Result<bool> {
+        let orders = Vec::from_iter(orders.iter().cloned().map(Keyed::from));
+        let look = move |wallet: &mut Wallet| {
+            orders.iter().map(|it| wallet.is_new(it).map(usize::from)).sum::<std::io::Result<_>>()
         };
-        Ok(are_new.into_iter().map(|is_new| !is_new || places.next().is_some()).collect())
+        Ok(grant.allow_all_transfers(self.inspect(look).await?.map_err(unreadable)?))
     }
 
     /// Fails unless the wallet now has every id, and then it has taken none.
@@ -301,7 +334,11 @@ impl ServiceState {
             return Err(self.explain_shortfalls(orders, short));
         }
         let may_need_date = matches!(refusal, Refusal::Undated { .. } | Refusal::Settled);
-        if may_need_date || matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
+        let is_of_one_id = matches!(
+            refusal,
+            Refusal::Conflict(_) | Refusal::HistoryGone { .. } | Refusal::Rivals { .. }
+        );
+        if may_need_date || is_of_one_id {
             // Finds the order to blame.
             let looks = creatable.iter().map(Request::to_look);
             let found = self.core.request(looks.collect()).await.ok_or_else(stopping)?;
@@ -326,14 +363,12 @@ impl ServiceState {
     /// For an order or a cancellation. Either makes a transfer, if its id is new.
     async fn take(
         &self,
-        grant: &Grant,
+        grant: &Arc<Grant>,
         request: Request,
         wait_ms: Option<u64>,
     ) -> Result<Json<PaymentJson>> {
-        if !self.admit(grant, std::slice::from_ref(&request), false).await?[0] {
-            return Err(Problem::rate_limited("transfers_per_s"));
-        }
-        self.answer(grant, request, wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
+        let wait_ms = wait_ms.unwrap_or(DEFAULT_WAIT_MS);
+        self.answer(grant, request, wait_ms, Some(allowance_of(grant))).await
     }
 
     async fn answer(
@@ -341,9 +376,12 @@ impl ServiceState {
         grant: &Grant,
         request: Request,
         wait_ms: u64,
+        allowance: Option<Allowance>,
     ) -> Result<Json<PaymentJson>> {
-        let deadline = Instant::now() + extract::wait(wait_ms)?;
-        let reply = self.settle(grant, std::slice::from_ref(&request), deadline).await?.remove(0);
+        let (deadline, one) =
+            (Instant::now() + extract::wait(wait_ms)?, std::slice::from_ref(&request));
+        let reply = self.settle_within(grant, one, deadline, allowance).await?.remove(0);
+        let reply = reply.ok_or_else(|| Problem::rate_limited("transfers_per_s"))?;
         self.show(grant, &request, reply).map(Json)
     }
 
@@ -393,7 +431,19 @@ impl ServiceState {
         requests: &[Request],
         deadline: Instant,
     ) -> Result<Vec<Reply>> {
-        let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
+        let replies = self.settle_within(grant, requests, deadline, None).await?;
+        Ok(replies.into_iter().flatten().collect())
+    }
+
+    /// The same, with None for each new id that the allowance does not cover.
+    async fn settle_within(
+        &self,
+        grant: &Grant,
+        requests: &[Request],
+        deadline: Instant,
+        mut allowance: Option<Allowance>,
+    ) -> Result<Vec<Option<Reply>>> {
+        let mut replies = vec![None; requests.len()];
         let mut open: Vec<_> = (0..requests.len()).collect();
         // A false date could confirm a thief's ending, so the journal keeps only that of one who may order the id.
         let may_date = |id: &str| grant.require(Scope::Pay).is_ok() && grant.may_create(id);
@@ -410,22 +460,25 @@ impl ServiceState {
                 Some(_) => Some(self.requests.take(grant.into()).await),
                 None => None,
             };
-            let tickets = self.core.request(batch).await.ok_or_else(stopping)?;
+            // A turn lasts only until the engine has taken the orders.
+            let until = (!is_last && turn.is_none()).then_some(deadline);
+            let tickets = self.core.request_within(batch, allowance.take(), until).await;
             drop(turn);
-            for (&index, Ticket { reply, decided }) in open.iter().zip(tickets) {
-                replies[index] = requests[index].action.checked(reply);
+            for (&index, ticket) in open.iter().zip(tickets.ok_or_else(stopping)?) {
+                let Some(Ticket { mut reply, decided }) = ticket else { continue };
                 if let Some(decided) = decided.filter(|_| !is_last)
-                    && let Ok(Ok(reply)) = timeout_at(deadline, decided).await
+                    && let Ok(Ok(last)) = timeout_at(deadline, decided).await
                 {
-                    replies[index] = requests[index].action.checked(reply);
+                    reply = last;
                 }
+                replies[index] = Some(requests[index].action.checked(reply));
             }
             open.retain(|index| match &replies[*index] {
-                Ok(report) => !report.state.is_final(),
-                Err(refusal) => *refusal == Refusal::CatchingUp,
+                Some(Ok(report)) => !report.state.is_final(),
+                other => *other == Some(Err(Refusal::CatchingUp)),
             });
             if is_last && self.started.elapsed() < START_PATIENCE {
-                open.retain(|index| replies[*index] == Err(Refusal::CatchingUp));
+                open.retain(|index| replies[*index] == Some(Err(Refusal::CatchingUp)));
                 if !open.is_empty() {
                     sleep(PAUSE).await;
                     continue;

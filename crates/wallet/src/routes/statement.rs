@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_book::IdHash;
+use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::{Address, Offered, TransferId, Unit, reference_text};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::Result;
@@ -18,6 +19,8 @@ use crate::core::Wallet;
 use crate::cursors::{self, read_incoming, tag, write_incoming};
 use crate::verifier::Depth;
 use crate::{Node, Time, sealed};
+
+const PAID_OUT: &str = "paid_out";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,7 +82,7 @@ async fn statement(
 ) -> Result<Json<Page>> {
     let (name, address) = service.address(&grant, query.account.as_deref(), query.sub)?;
     service.require_open(address)?;
-    let (limit, members) = (extract::limit(query.limit)?, &service.core.members);
+    let (mut limit, members) = (extract::limit(query.limit)?, &service.core.members);
     let (unit, text) =
         (service.unit(query.asset.as_deref()).await?, query.from.as_deref().unwrap_or("1"));
     let (sealing, plain) = (service.sealing(&grant, name), sealed::split(text).0);
@@ -120,13 +123,40 @@ async fn statement(
             end = end.after();
         }
     }
+    for (last, time_ms) in members.verifier.payouts_of(&address.owner).map_err(no_feed)? {
+        if last < feed.through {
+            let at = lines.partition_point(|it| it.snapshot <= last);
+            lines.insert(at, line_of_payout(last + 1, time_ms));
+        }
+    }
     lines.retain(|line| line.at >= from);
+    if balance.is_none()
+        && let Some(at) = lines.iter().position(|it| it.kind == PAID_OUT)
+    {
+        let snapshot = lines[at].snapshot;
+        if at == 0 {
+            let message = format!(
+                "a stay paid this address out in snapshot {snapshot}, and only a reader that began at \
+                 the head's start knows how much: `headwater statement` shows it, and the balance after it is 0"
+            );
+            let next =
+                format!("{}{mark}0", write_incoming(Cursor::start_of(snapshot + 1), members.head));
+            let hidden = Vec::from_iter(sealing.hides().then_some(0));
+            let error = ApiError::new(ErrorCode::Conflict, message);
+            return Err(error.resuming_from(sealing.close(next, &hidden)).into());
+        }
+        limit = limit.min(at);
+    }
     let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
     for line in &mut lines {
+        if line.kind == PAID_OUT {
+            line.amount = balance.and_then(|it| it.try_into().ok()).unwrap_or(0);
+        }
         let amount = i128::from(line.amount);
         balance = balance.map(|before| if line.is_out { before - amount } else { before + amount });
         line.balance = balance;
     }
+    lines.retain(|line| line.kind != PAID_OUT || line.amount > 0);
     service.name_payments(&mut lines).await?;
     let mut next = left_out.unwrap_or(from.max(end));
     let hidden = Vec::from_iter(sealing.hides().then(|| std::mem::take(&mut next.position)));
@@ -141,17 +171,32 @@ async fn statement(
     }))
 }
 
+/// A stay has taken all that the address had. No transfer did, so the line's is zeros.
+fn line_of_payout(snapshot: u64, time_ms: u64) -> Line {
+    let line = line_by_ledger(PAID_OUT, Cursor::start_of(snapshot), time_ms);
+    Line { is_out: true, ..line }
+}
+
 /// No transfer gave it back, so the line has the offer's own id.
 fn line_at_end(offered: Offered, at: Cursor, time_ms: u64) -> Line {
     Line {
-        kind: "returned",
         amount: offered.amount,
+        transfer: TransferId(offered.entry.0),
+        snapshot: at.snapshot - 1,
+        ..line_by_ledger("returned", at, time_ms)
+    }
+}
+
+fn line_by_ledger(kind: &'static str, at: Cursor, time_ms: u64) -> Line {
+    Line {
+        kind,
+        amount: 0,
         balance: None,
         id: None,
         parties: Vec::new(),
         reference: None,
-        transfer: TransferId(offered.entry.0),
-        snapshot: at.snapshot - 1,
+        transfer: TransferId::default(),
+        snapshot: at.snapshot,
         time: Time(time_ms),
         at,
         place: 0,

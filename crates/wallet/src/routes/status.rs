@@ -39,6 +39,7 @@ pub struct Status {
     pub head: HeadId,
     pub role: &'static str,
     pub instance: String,
+    /// A partner of release 0.9.0 would take plain cursors from limited tokens if this were missing.
     pub journal_id: String,
     pub term: u64,
     pub book: Option<Address>,
@@ -260,7 +261,7 @@ impl ServiceState {
                 Standing::Barred(_) => "replaced",
             },
             instance: self.instance.clone(),
-            journal_id: self.readers.journal_id.clone(),
+            journal_id: self.instance.clone(),
             term: self.term.load(Relaxed),
             book,
             book_snapshot: book_snapshot?,

@@ -4,8 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -18,7 +17,7 @@ use headwater_http::{Scope, TokenId};
 use tokio::time::{Instant, sleep};
 
 use super::sub_accounts::change;
-use super::{Caller, ServiceState, Shared, bad, unreadable};
+use super::{ServiceState, bad, unreadable};
 use crate::core::{Handle, Wallet};
 use crate::explain_refusal;
 use crate::sub_accounts::TokenChange;
@@ -37,20 +36,17 @@ impl Drop for Asking {
 }
 
 pub async fn refuse_replaced(
-    State(service): Shared,
-    Extension(grant): Caller,
+    service: &ServiceState,
+    made: TokenChange,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    let Some(made) = service.sub_accounts.origin(&grant) else {
-        return Ok(next.run(request).await);
-    };
-    require_newest(&service, made).await?;
+    require_newest(service, made).await?;
     let is_read = request.method().is_safe();
     let response = next.run(request).await;
     // Another wallet may have taken the token away while the request waited.
     if is_read && response.status().is_success() {
-        require_newest(&service, made).await?;
+        require_newest(service, made).await?;
     }
     Ok(response)
 }

@@ -27,9 +27,8 @@ impl Verifier {
     ) -> Result<Proven> {
         let receipt = client.account(&account).await?;
         let is_confirmed = self.is_confirmed_for(client);
-        let verify = |manifest: &_| {
-            receipt.verify(manifest, &account, self.settled.get().map(|it| &it.header))
-        };
+        let verify =
+            |manifest: &_| receipt.verify(manifest, &account, self.final_header().as_ref());
         let (snapshot, record) = match self.check_proof(client, &receipt.snapshot, verify).await? {
             Err(BadReceipt::NeedsSettlement) => {
                 self.require_settled(client).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{Condition, ErrorCode};
+use headwater_client::api::ErrorCode;
 use headwater_format::{Answer, BadReceipt, Body, TransferId};
 
 use super::{Verifier, lie};
@@ -35,8 +35,7 @@ impl Verifier {
         if !self.is_confirmed_for(client) {
             self.confirmed_manifest().await;
         }
-        let verify =
-            |manifest: &_| receipt.verify(manifest, self.settled.get().map(|it| &it.header));
+        let verify = |manifest: &_| receipt.verify(manifest, self.final_header().as_ref());
         let snapshot = match self.check_proof(client, &receipt.snapshot, verify).await? {
             Err(BadReceipt::NeedsSettlement) => {
                 self.require_settled(client).await?;
@@ -51,9 +50,13 @@ impl Verifier {
 
     /// For what an older release took on a member's word. That stands where history is gone.
     pub async fn bears_out(&self, client: &Client, id: TransferId, snapshot: u64) -> Result<bool> {
+        let kept = self.kept();
         match self.rounds(client, snapshot..=snapshot).await {
             Ok(rounds) if !rounds[0].ids.contains(&id) => Ok(false),
-            Ok(_) => self.require_saved(client, snapshot, id).await.map(|()| true),
+            Ok(_) => {
+                self.require_saved(client, snapshot, id).await?;
+                self.require_life_of(&kept).map(|()| true)
+            }
             Err(error) if api_error(&error).is_some_and(|it| it.code == ErrorCode::Pruned) => {
                 Ok(true)
             }
@@ -64,14 +67,21 @@ impl Verifier {
         }
     }
 
+    fn pays_one_that_left(&self, body: &Body) -> bool {
+        let mut in_head = body.outputs.iter().filter(|it| !it.to_main_ledger);
+        in_head.any(|it| self.manifest().has_paid_out(&it.address.owner))
+    }
+
     /// Reads every round that the member has.
     async fn check_rejection(&self, client: &Client, body: &Body) -> Result<()> {
         let (status, id) = (client.status().await?.member, body.id());
-        let is_said = status.condition == Condition::Settled;
+        let is_said = status.condition.has_ended();
         let is_settled = is_said && self.has_settled(client).await?;
         let newest = self.latest_header(client).await?;
         let is_over = body.valid_until.is_some_and(|last| last < newest.ledger_height)
-            || (is_settled && Some(newest.number) >= self.settled());
+            || (is_settled && Some(newest.number) >= self.settled())
+            || self.stop().is_some_and(|it| it.is_for_good)
+            || self.pays_one_that_left(body);
         let mut next = status.history_from.max(1);
         let mut has_read_all = next == 1;
         while next <= newest.number {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use headwater_book::Proven;
 use headwater_client::Client;
@@ -12,10 +13,10 @@ use headwater_format::{Address, Header, TransferId};
 use headwater_inquiry::{Member, Proofs, Round};
 use headwater_store::{Movement, Party};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
-use super::Verifier;
 use super::sayings::BARRIER_TIMEOUT;
+use super::{Kept, Verifier};
 use crate::Node;
 
 const PARALLEL_READS: usize = 4;
@@ -24,9 +25,14 @@ const MOST_SIFTED: usize = 12_000;
 /// A page of a feed ends after this long, so that its reader sees progress.
 const PAGE_TIME: Duration = Duration::from_secs(1);
 const LONGEST_READ: Duration = Duration::from_secs(300);
+/// A busy head saves a round within this, however far apart its members are.
+const NEWS_PATIENCE: Duration = Duration::from_millis(100);
+/// Each fetch costs two requests and the members' signatures, however few rounds it brings.
+const NEWS_GAP: Duration = Duration::from_millis(10);
 
 pub struct Contact {
-    verifier: Arc<Verifier>,
+    pub(super) verifier: Arc<Verifier>,
+    kept: Arc<Kept>,
     pub(super) client: Client,
     member: usize,
     is_own: bool,
@@ -34,11 +40,22 @@ pub struct Contact {
 
 impl Contact {
     pub fn new(verifier: &Arc<Verifier>, Node { client, member, is_own }: Node) -> Self {
-        Self { verifier: verifier.clone(), client, member, is_own }
+        Self { verifier: verifier.clone(), kept: verifier.kept(), client, member, is_own }
     }
 
     pub fn into_node(self) -> Node {
         Node { client: self.client, member: self.member, is_own: self.is_own }
+    }
+
+    /// Stayers prove only records of their new life. The node of a member that was left out has this one.
+    async fn record_at_stop(&self, account: Address, last: Header) -> Result<Proven> {
+        if self.client.status().await?.member.condition.has_ended()
+            && let Ok(proven) = self.verifier.record_to_sign_on(&self.client, account).await
+            && proven.snapshot == last.number
+        {
+            return Ok(proven);
+        }
+        self.verifier.records.at(self, account, &last).await
     }
 }
 
@@ -69,7 +86,8 @@ impl Member for Contact {
 
 impl Proofs for Contact {
     fn proven_saved(&self) -> u64 {
-        self.verifier.proven_saved()
+        let saved = self.verifier.proven_saved();
+        self.verifier.require_life_of(&self.kept).map_or(0, |()| saved)
     }
 
     fn settled(&self) -> Option<u64> {
@@ -81,15 +99,25 @@ impl Proofs for Contact {
     }
 
     async fn record(&self, account: Address) -> Result<Proven> {
-        self.verifier.record(&self.client, account).await
+        self.verifier.require_confirmed(&self.client).await?;
+        self.record_to_sign_on(account).await
     }
 
     async fn record_to_sign_on(&self, account: Address) -> Result<Proven> {
-        self.verifier.record_to_sign_on(&self.client, account).await
+        let is_confirmed = self.verifier.is_confirmed_for(&self.client);
+        let proven = match self.verifier.stop_header() {
+            Some(last) => Box::pin(self.record_at_stop(account, last)).await?,
+            None => self.verifier.record_to_sign_on(&self.client, account).await?,
+        };
+        if is_confirmed {
+            self.verifier.records.note(account, &proven);
+        }
+        Ok(proven)
     }
 
     async fn require_saved(&self, snapshot: u64, id: TransferId) -> Result<()> {
-        self.verifier.require_saved(&self.client, snapshot, id).await
+        self.verifier.require_saved(&self.client, snapshot, id).await?;
+        self.verifier.require_life_of(&self.kept)
     }
 
     async fn require_saved_through(
@@ -100,7 +128,8 @@ impl Proofs for Contact {
     ) -> Result<()> {
         let patience = if is_stalled { BARRIER_TIMEOUT } else { Duration::MAX };
         timeout(patience, self.verifier.require_saved_through(&self.client, snapshot, address))
-            .await?
+            .await??;
+        self.verifier.require_life_of(&self.kept)
     }
 
     async fn newest_header(&self) -> Result<Header> {
@@ -119,8 +148,28 @@ impl Proofs for Contact {
         self.verifier.rounds(&self.client, wanted).await
     }
 
+    async fn new_rounds(&self, first: u64) -> Option<Result<Vec<Arc<Round>>>> {
+        let is_new = || self.rounds_at_hand(first..=first).is_empty();
+        let fetching = async {
+            let mut turn =
+                OptionFuture::from(is_new().then(|| self.verifier.news_due.lock())).await;
+            if let Some(due) = turn.as_deref_mut().filter(|_| is_new()) {
+                sleep_until(*due).await;
+                *due = tokio::time::Instant::now() + NEWS_GAP;
+            }
+            self.rounds(first..=u64::MAX).await
+        };
+        timeout(NEWS_PATIENCE, fetching).await.ok()
+    }
+
+    /// The reader's own fetch waits for this one, and meets any error again.
+    fn expect_read(&self, wanted: RangeInclusive<u64>) {
+        let (verifier, client) = (self.verifier.clone(), self.client.clone());
+        tokio::spawn(async move { verifier.rounds(&client, wanted).await.is_ok() });
+    }
+
     fn rounds_at_hand(&self, wanted: RangeInclusive<u64>) -> Vec<Arc<Round>> {
-        self.verifier.recent.run(wanted)
+        self.kept.recent.run(wanted)
     }
 
     async fn scan(
@@ -128,7 +177,7 @@ impl Proofs for Contact {
         party: Party,
         wanted: RangeInclusive<u64>,
     ) -> Result<(Vec<Movement>, u64)> {
-        self.verifier.scans.read(party, *wanted.start(), || self.rounds(wanted.clone())).await
+        self.kept.scans.read(party, *wanted.start(), || self.rounds(wanted.clone())).await
     }
 
     fn scan_at_hand(
@@ -136,7 +185,7 @@ impl Proofs for Contact {
         party: Party,
         wanted: RangeInclusive<u64>,
     ) -> Option<(Vec<Movement>, u64)> {
-        self.verifier.scans.at_hand(party, wanted)
+        self.kept.scans.at_hand(party, wanted)
     }
 
     /// It reads several stretches at once. If one fails after the first, the next page meets that error.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_format::{HeadId, KnownManifest, Manifest, Unit};
-use headwater_ledger_net::{DatedTip, LedgerClient, Now, now};
+use headwater_book::PayoutNews;
+use headwater_format::{EndedLife, KnownManifest, Manifest, PublicKey, Stop, Unit};
+use headwater_ledger_net::{DatedTip, LedgerClient, Now, Reached, now};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
@@ -23,6 +24,15 @@ pub struct Knowledge {
     pub manifest: KnownManifest,
     /// The units that the ledger had issued when it was first heard.
     pub issued: Option<Vec<Unit>>,
+    /// Those whose money the reader looks after. See [`Manifest::stop_for`].
+    pub owners: Vec<PublicKey>,
+    /// The final stays that it has passed, and the one that it does not.
+    pub passed: Vec<EndedLife>,
+    pub stop: Option<(Stop, EndedLife)>,
+    /// Of a settlement, or of a stay that leaves its owner out.
+    pub payout: PayoutNews,
+    /// The operator's.
+    given: Arc<Manifest>,
     word: Option<Word>,
     asked_at: Option<Instant>,
 }
@@ -40,11 +50,29 @@ fn is_young(tip: &DatedTip, now: Now) -> bool {
     tip.age(now) < tip.pace.saturating_mul(GOOD_FOR_BLOCKS).max(GOOD_FOR_AT_LEAST)
 }
 
+/// That of the block at `height`, or 0 if the owners' payout is final. It reads the time first, so the
+/// payout became final later, whatever a rollback does meanwhile.
+async fn time_before_finality(
+    ledger: &LedgerClient,
+    height: u64,
+    (given, owners): (&Manifest, &[PublicKey]),
+) -> Result<u64> {
+    let is_final = async || {
+        let has_stopped = ledger.reached(given, owners).await?.is_some_and(|it| it.stop.is_some());
+        anyhow::Ok(has_stopped || ledger.settled_header(given.head_id()).await?.is_some())
+    };
+    // A block can be large, and a wallet may run on for long.
+    if is_final().await? {
+        return Ok(0);
+    }
+    let time_ms = ledger.blocks(height).await?.first().map_or(0, |it| it.time_ms);
+    Ok(if is_final().await? { 0 } else { time_ms })
+}
+
 /// Clones share it.
 #[derive(Clone)]
 pub struct LedgerWord {
     pub ledger: Option<LedgerClient>,
-    head: HeadId,
     pub known: watch::Sender<Knowledge>,
     asking: Arc<tokio::sync::Mutex<()>>,
 }
@@ -54,14 +82,44 @@ impl Knowledge {
     pub fn height(&self) -> Option<u64> {
         self.word.filter(|word| is_young(&word.tip, now())).map(|word| word.tip.block.height)
     }
+
+    pub fn set_owners(&mut self, owners: Vec<PublicKey>) {
+        let reached = self.vouched_for();
+        if let Some(stop) = reached.stop_for(&self.given, &owners) {
+            self.given = self.given.before(stop).into();
+            self.manifest = KnownManifest::given(reached.before(stop));
+        }
+        // Its answer was for other owners.
+        (self.owners, self.stop, self.word, self.asked_at) = (owners, None, None, None);
+    }
+
+    /// The latest life that it has been given, or has entered.
+    fn vouched_for(&self) -> Arc<Manifest> {
+        let in_force = self.manifest.in_force();
+        if in_force.edition() > self.given.edition() { in_force } else { &self.given }.clone()
+    }
+
+    /// False if the ledger contradicts the manifest that it trusts.
+    fn take(&mut self, Reached { status, passed, stop }: Reached) -> bool {
+        self.manifest.enter(&status.manifest);
+        self.manifest.prove(&status.newest_manifest(), status.manifest.edition());
+        (self.passed, self.stop) = (passed, stop);
+        let ahead =
+            status.lives.as_ref().and_then(|it| it.manifest.stop_for(&self.given, &self.owners));
+        self.payout.is_on_tip =
+            status.settled_height.is_some() || ahead.is_some_and(|it| it.is_for_good);
+        let own = self.manifest.trusted();
+        own.includes(&status.manifest) || status.manifest.includes(own)
+    }
 }
 
 impl LedgerWord {
     pub fn new(manifest: Manifest, ledger: Option<LedgerClient>) -> Self {
-        let (head, manifest) = (manifest.head_id(), KnownManifest::given(manifest));
+        let (issued, owners, passed, stop, payout, word, asked_at) = Default::default();
+        let (given, manifest) = (Arc::new(manifest.clone()), KnownManifest::given(manifest));
         let known =
-            watch::Sender::new(Knowledge { manifest, issued: None, word: None, asked_at: None });
-        Self { ledger, head, known, asking: Arc::default() }
+            Knowledge { manifest, issued, owners, passed, stop, payout, given, word, asked_at };
+        Self { ledger, known: watch::Sender::new(known), asking: Arc::default() }
     }
 
     /// Asks in the background, unless it has just done so.
@@ -83,21 +141,23 @@ impl LedgerWord {
         let Some(ledger) = &self.ledger else { return Ok(()) };
         let tip = ledger.young_tip(|tip| is_young(tip, now())).await?;
         let is_same = self.known.borrow().word.is_some_and(|word| word.tip.block == tip.block);
+        let given = self.known.borrow().vouched_for();
+        let owners = self.known.borrow().owners.clone();
         // The client refuses an answer that is behind that tip, whichever gateway gives it.
-        let status = if is_same { None } else { ledger.head(self.head).await? };
+        let reached = if is_same { None } else { ledger.reached(&given, &owners).await? };
         let lacks_units = self.known.borrow().issued.is_none();
         let issued = if lacks_units { ledger.units().await.ok() } else { None };
         self.known.send_modify(|known| {
             known.issued = issued.or(known.issued.take());
-            if let Some(status) = status {
-                known.manifest.prove(&status.newest_manifest(), status.manifest.edition());
-                let own = known.manifest.trusted();
-                if !own.includes(&status.manifest) && !status.manifest.includes(own) {
-                    return known.word = None;
-                }
-            }
-            known.word = Some(Word { tip, asked_at });
+            let holds = known.owners == owners && reached.is_none_or(|it| known.take(it));
+            known.word = holds.then_some(Word { tip, asked_at });
         });
+        let is_settling = self.known.borrow().payout.is_on_tip;
+        // Of several owners, the book's may have been paid out long before.
+        if is_settling && !is_same && owners.iter().all(|it| *it == owners[0]) {
+            let time_ms = time_before_finality(ledger, tip.block.height, (&given, &owners)).await?;
+            self.known.send_modify(|known| known.payout.not_final_ms = time_ms);
+        }
         Ok(())
     }
 

@@ -2,14 +2,16 @@
 //! show it, or the known keys sign it. Former members could make up earlier history, so that
 //! must lead to a certificate of the present ones. See `journal/bugs/former-members.md`.
 
+mod lives;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use headwater_client::{Client, ShownManifest, api::ErrorCode};
 use headwater_format::{
-    Asset, BadCertificate, BadReceipt, HeadAsset, HeadId, Header, HeaderProof, HeaderRef,
-    KnownManifest, Manifest, Unit,
+    Asset, BadCertificate, BadReceipt, HeadAsset, Header, HeaderProof, HeaderRef, KnownManifest,
+    Manifest, Unit,
 };
 use headwater_reconcile::recent_certificate;
 
@@ -85,9 +87,13 @@ impl Verifier {
     /// Takes up the member's newest manifest, which may only be announced, if that is a later one.
     pub async fn follow_amendments(&self, client: &Client) -> Result<Arc<Manifest>> {
         let shown = client.newest_manifest().await?;
-        let is_known = || shown.edition() <= self.known().newest().edition();
+        // A stay replaces an announced manifest that a rollback has erased, under the same edition.
+        let is_known = || shown.is_within(self.known().newest());
         if !is_known() {
             if self.word.is_renewed().await {
+                if let Some(gone_on) = self.gone_on().filter(|_| !is_known()) {
+                    return Err(gone_on.into());
+                }
                 ensure!(is_known(), NOT_ON_LEDGER);
             } else {
                 // Replaced keys could sign an amendment too, and nothing would ever undo that.
@@ -125,7 +131,7 @@ impl Verifier {
         if manifest.head_id() != self.head {
             return self.note_earlier_units(manifest.units());
         }
-        self.learn(|known| known.prove(&manifest, in_force));
+        self.learn(|known| known.enter(&manifest) | known.prove(&manifest, in_force));
         first_seen.into_iter().for_each(|snapshot| _ = self.first_seen.set(snapshot));
         self.links_from.fetch_min(links_from.unwrap_or(u64::MAX), Relaxed);
     }
@@ -134,20 +140,6 @@ impl Verifier {
         let mut all = self.earlier_units.lock();
         all.retain(|known| units.iter().all(|unit| unit.asset != known.asset));
         all.extend(units);
-    }
-
-    /// Fails unless the head's id or the main ledger vouches for it. It may be another head's.
-    pub(crate) async fn vouch_for(&self, manifest: &Manifest) -> Result<()> {
-        if manifest.edition() > 0 {
-            let shown = self.on_ledger(manifest.head_id(), manifest.edition()).await?;
-            ensure!(shown.includes(manifest), NOT_ON_LEDGER);
-        }
-        Ok(())
-    }
-
-    async fn on_ledger(&self, head: HeadId, edition: u32) -> Result<Manifest> {
-        let newest = self.ledger()?.head(head).await?.map(|head| head.newest_manifest());
-        Ok(newest.filter(|it| it.edition() >= edition).context(NOT_ON_LEDGER)?.through(edition))
     }
 
     /// Without the ledger, only the keys that it knows can vouch for a later manifest.
@@ -203,10 +195,11 @@ impl Verifier {
             Err(BadReceipt::LaterManifest) => {
                 let newest = self.follow_amendments(client).await?;
                 let signers = proof.certificate.header.manifest_among(&newest).unwrap_or(&newest);
-                let manifest = newest.through(signers.edition().max(self.manifest().edition()));
+                let known = self.manifest().edition();
+                let manifest = newest.through(signers.edition().max(known));
                 let in_force =
                     |known: &mut KnownManifest| known.prove(&manifest, signers.edition());
-                verify(&manifest).inspect(|_| self.learn(in_force))
+                proof.verify_by_later((known, &newest), &verify).inspect(|_| self.learn(in_force))
             }
             // The oldest receipts have the newest members' holds.
             Err(BadReceipt::Holds) if proof.certificate.header.version_number() == Some(1) => {

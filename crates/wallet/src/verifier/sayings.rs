@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use headwater_book::{Coin, Pocket};
-use headwater_client::api::{LinksQuery, MAX_LIMIT, OpenOffer, PageQuery, PaymentsQuery, Unspent};
+use headwater_client::api::{
+    LinksQuery, MAX_LIMIT, OpenOffer, PageQuery, PaymentsQuery, SubEntries, Unspent,
+};
 use headwater_format::{Address, Asset, EntryId, Offered};
-use headwater_inquiry::{LinksFrom, NamedRounds, Sayings, address_of};
+use headwater_inquiry::{LinksFrom, NamedRounds, Sayings, SubLists, address_of};
 use headwater_store::{Lens, Party};
 use tokio::time::sleep;
 
@@ -17,10 +19,24 @@ use crate::cursors::{read_through, stopped_in};
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 const NAMED_LINKS: usize = 1000;
 
+impl Contact {
+    /// At a stay that the wallet does not pass. An outside owner may have more, so it sees a stall.
+    async fn end_at_stop(&self) -> Option<(u64, bool)> {
+        let (last, is_all) = (self.verifier.stop_snapshot()?, self.verifier.settled().is_some());
+        if !is_all {
+            sleep(BARRIER_TIMEOUT).await;
+        }
+        Some((last, is_all))
+    }
+}
+
 impl Sayings for Contact {
     type Cursor = u128;
 
     async fn end(&self) -> Result<(u64, bool)> {
+        if let Some(end) = self.end_at_stop().await {
+            return Ok(end);
+        }
         let saved = async || anyhow::Ok((self.client.status().await?.member.saved, false));
         let late = async {
             sleep(BARRIER_TIMEOUT).await;
@@ -57,6 +73,12 @@ impl Sayings for Contact {
         let snapshots = page.payments.iter().map(|it| it.snapshot).chain(stopped_in(&page.next));
         let read_through =
             read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
+        if self.verifier.stop_snapshot().is_some_and(|last| last <= read_through)
+            && let Some((last, is_last)) = self.end_at_stop().await
+        {
+            let snapshots = snapshots.filter(|it| *it <= last).collect();
+            return Ok(NamedRounds { snapshots, read_through: last, is_last });
+        }
         Ok(NamedRounds { snapshots: snapshots.collect(), read_through, is_last: page.caught_up })
     }
 
@@ -79,14 +101,20 @@ impl Sayings for Contact {
         Ok((coins(page.entries), page.next))
     }
 
-    async fn sub_entries(
-        &self,
-        Pocket { address, asset }: Pocket,
-        subs: &[u32],
-    ) -> Result<Vec<Option<Vec<Coin>>>> {
-        let lists = self.client.in_asset(asset).sub_entries(&address, subs).await?.lists;
-        Ok(lists.into_iter().map(|it| it.map(coins)).collect())
+    async fn sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<SubLists> {
+        let client = self.client.in_asset(account.asset);
+        Ok(sub_lists(client.sub_entries(&account.address, subs).await?))
     }
+
+    async fn saved_sub_entries(&self, account: Pocket, subs: &[u32]) -> Result<(u64, SubLists)> {
+        let client = self.client.in_asset(account.asset);
+        let said = client.saved_sub_entries(&account.address, subs).await?;
+        Ok((said.snapshot, sub_lists(said)))
+    }
+}
+
+fn sub_lists(said: SubEntries) -> SubLists {
+    said.lists.into_iter().map(|it| it.map(coins)).collect()
 }
 
 fn coins(entries: Vec<Unspent>) -> Vec<Coin> {

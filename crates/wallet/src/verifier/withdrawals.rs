@@ -51,10 +51,10 @@ impl Verifier {
     /// How many of these, numbered from `first` on, the ledger has paid for good. A head that has
     /// stopped takes in no news, so no header may show that.
     async fn count_paid(&self, first: u64, entries: &[Entry]) -> Result<u64> {
-        let Some(ledger) = self.word.ledger.as_ref().filter(|_| !entries.is_empty()) else {
+        if entries.is_empty() || !self.has_ledger() {
             return Ok(0);
-        };
-        let Some(head) = ledger.head(self.head).await? else { return Ok(0) };
+        }
+        let Some(head) = self.life_on_ledger().await? else { return Ok(0) };
         let is_paid = |&(number, entry): &(u64, &Entry)| {
             // A list's entry also says which of its payees' keys have been replaced.
             let keyless =
@@ -114,7 +114,7 @@ impl Verifier {
         }
         ensure!(!self.has_ledger(), "the member calls it final, and the main ledger does not");
         ensure!(
-            !matches!(condition, Condition::Closing | Condition::Settled),
+            condition != Condition::Closing && !condition.has_ended(),
             "the head has stopped, so only the main ledger can show that it is paid: add --ledger"
         );
         Ok(false)

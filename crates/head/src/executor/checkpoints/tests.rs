@@ -1,12 +1,14 @@
 use headwater_format::*;
+use headwater_mutants::with_mutant;
 use headwater_state::State;
+use headwater_store::Record;
 
 use super::*;
 use crate::config::Now;
 use crate::interface::Effect;
 use crate::jobs::Job;
 use crate::jobs::state::View;
-use crate::timing::WRITE_GAP_US;
+use crate::timing::{SLOW_SYNC_US, WRITE_GAP_US};
 
 const ENTRIES: usize = 200_000;
 /// Of the image of that many.
@@ -33,6 +35,24 @@ type Moment = (u64, f64);
 
 /// Returns the writes that the checkpoint took, when it was finished, and when it was proposed.
 fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Moment, Moment) {
+    write_while_growing(work_per_step, 0, is_log_over_limit)
+}
+
+fn write_while_growing(
+    work_per_step: usize,
+    entries_per_step: u64,
+    is_log_over_limit: bool,
+) -> (usize, Moment, Moment) {
+    write_beside_syncs(work_per_step, entries_per_step, is_log_over_limit, STEP_US)
+}
+
+/// The log takes `sync_us` for each sync.
+fn write_beside_syncs(
+    work_per_step: usize,
+    entries_per_step: u64,
+    is_log_over_limit: bool,
+    sync_us: u64,
+) -> (usize, Moment, Moment) {
     let key = SecretKey::from_seed([1; 32]);
     let ((ledger, nonce, terms), members) =
         (Default::default(), [MemberCard::new(&key, &key, &key)]);
@@ -50,13 +70,18 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
         }
         writer.on_written(None, 0);
         out.begin_poll(Now { mono_us, ..Now::default() });
+        if mono_us % sync_us == 0 {
+            out.on_durable(out.appended().0);
+            out.append(Record::Word(0));
+        }
         let mut view = View::of(&state);
+        view.entry_count += mono_us / STEP_US * entries_per_step;
         let age = view.checkpoint_age;
         writer.follow(&mut view);
         if let Some(image) = &view.image {
             writer.write_more(image, age, is_log_over_limit, DiskTurns::ALONE, &mut out);
         }
-        writer.rest(age, is_log_over_limit, &mut out);
+        writer.rest(&view, is_log_over_limit, &mut out);
         for effect in out.take_effects() {
             let Effect::Run(Job(Task::WriteCheckpoint(job), _)) = effect else { continue };
             let job = job.list().unwrap();
@@ -90,6 +115,18 @@ fn writing_keeps_up_with_any_traffic() {
 }
 
 #[test]
+fn a_slow_disk_stretches_a_checkpoint_but_never_past_the_next() {
+    let finished = |work_per_step, is_log_over_limit| {
+        write_beside_syncs(work_per_step, 0, is_log_over_limit, SLOW_SYNC_US + STEP_US).1
+    };
+    let is_stretched = |work_per_step| (0.7..1.0).contains(&finished(work_per_step, false).1);
+    assert!(is_stretched(30) && is_stretched(300));
+    assert_eq!(with_mutant("checkpoint-ignores-a-slow-disk", || is_stretched(30)), Some(false));
+    assert!((2..3).contains(&(finished(0, false).0 / (STEPS as u64 * WRITE_GAP_US))));
+    assert_eq!(finished(30, true).0, 3 * STEP_US);
+}
+
+#[test]
 fn a_checkpoint_that_is_behind_takes_full_jobs_and_skips_its_turns() {
     let (writes, (_, age), _) = write_checkpoint(23_000, false);
     assert!(writes == 4 && age >= 1.0, "{writes} {age}");
@@ -111,4 +148,12 @@ fn a_hurried_checkpoint_is_proposed_late_but_before_it_is_old() {
 
     let (_, _, (proposed_us, age)) = write_checkpoint(3_000, false);
     assert!(proposed_us < gentle_us && (2.0..2.1).contains(&age), "{proposed_us} {age}");
+}
+
+#[test]
+fn and_before_a_restart_would_have_to_replay_millions_of_entries() {
+    let proposed_us = || write_while_growing(80, MOST_LACKED_ENTRIES / 1_000, false).2.0;
+    assert_eq!(proposed_us(), 1_000 * STEP_US);
+    let resting_us = headwater_mutants::with_mutant("rest-while-the-state-grows", proposed_us);
+    assert!(resting_us >= Some((STEPS as u64 - 1) * WRITE_GAP_US));
 }

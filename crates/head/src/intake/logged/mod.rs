@@ -41,6 +41,8 @@ struct Transfer {
     flaw: Option<Invalid>,
     /// A current state has lacked one of its inputs, ever since this round.
     lacks_input_since: Option<u64>,
+    /// Likewise for an input that [a stay may have paid out](Logged::look_for_paid_out).
+    lacks_paid_out_since: Option<u64>,
     is_asked: bool,
     /// An earlier release logged it then, and may have refused it since.
     earlier: Option<LoggedAt>,
@@ -104,6 +106,7 @@ impl Logged {
             let at = LoggedAt { member, after, moment: moments.get(&chunk.hash()).copied() };
             for number in this.insert(chunk, recall(chunk), &[], may_be_refused.then_some(at)) {
                 if this.watched.contains(&number) {
+                    this.promised.watch(this.transfers[&number].checked.bytes());
                     continue;
                 }
                 this.earlier_at_start += usize::from(may_be_refused);
@@ -186,6 +189,7 @@ impl Logged {
                 record,
                 flaw: None,
                 lacks_input_since: None,
+                lacks_paid_out_since: None,
                 is_asked: false,
                 earlier,
             };

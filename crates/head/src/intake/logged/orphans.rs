@@ -8,9 +8,10 @@ use foldhash::{HashMap, HashSet};
 use headwater_format::{Answer, EntryId, HeadId, Invalid, Rejection, TransferId};
 use headwater_mutants::mutant;
 use headwater_state::Checked;
-use headwater_store::Skipped;
+use headwater_store::{PaidOut, Skipped};
 
 use super::Logged;
+use crate::evidence::Evidence;
 
 /// A spender is in the lane soon after its maker, or never.
 const MOST_REMEMBERED: usize = 1 << 16;
@@ -36,6 +37,8 @@ pub(super) struct Orphans {
     oldest_first: VecDeque<Void>,
     /// The logged transfers have not been looked through for these.
     news: Vec<Void>,
+    /// Once these have been made, only a stay or a transfer can have taken them away.
+    paid_out_unless_spent: HashSet<EntryId>,
 }
 
 /// All that would make it an orphan.
@@ -95,8 +98,27 @@ impl Logged {
         self.orphans.on_answer(checked, answer);
     }
 
-    pub fn on_paid_out(&mut self, entries: Vec<EntryId>) {
-        self.orphans.news.extend(entries.into_iter().map(Void::PaidOut));
+    pub fn on_paid_out(&mut self, PaidOut { unspent, unless_spent }: PaidOut) {
+        self.orphans.news.extend(unspent.into_iter().map(Void::PaidOut));
+        self.orphans.paid_out_unless_spent = unless_spent.into_iter().collect();
+    }
+
+    /// For a node that never had the state on which a life was settled.
+    pub(super) fn look_for_paid_out(&mut self, evidence: Evidence) {
+        let wanted = &self.orphans.paid_out_unless_spent;
+        let state = evidence.state.filter(|_| evidence.is_state_current && !wanted.is_empty());
+        let Some(state) = state.map(|it| it.read()) else { return };
+        let made = self.transfers.values().flat_map(|it| self.orphans.made_by(&it.checked));
+        let to_be_made: HashSet<_> = made.collect();
+        let is_gone =
+            |it| wanted.contains(it) && !to_be_made.contains(it) && state.entry(it).is_none();
+        let lacks = Vec::from_iter(
+            self.transfers.values().map(|it| it.checked.inputs().iter().any(is_gone)),
+        );
+        for (transfer, lacks) in self.transfers.values_mut().zip(lacks) {
+            let since = transfer.lacks_paid_out_since.unwrap_or(state.header().number);
+            transfer.lacks_paid_out_since = lacks.then_some(since);
+        }
     }
 
     /// Why a transfer lacks an input, as far as this member remembers.

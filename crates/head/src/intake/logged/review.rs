@@ -70,6 +70,7 @@ impl Intake {
             out.wake_by(reviews.rested_us + ASK_AGAIN_US);
             new.extend(failed);
             new.extend(self.logged.look_at_makers(evidence));
+            self.logged.look_for_paid_out(evidence);
         }
         let questions = new.into_iter().filter_map(|it| self.logged.question(it, evidence));
         self.verdicts.ask_all(Asker::Logged, questions.collect(), evidence, out);
@@ -129,9 +130,14 @@ impl Logged {
     fn question(&mut self, number: u64, evidence: Evidence) -> Option<(u64, Question)> {
         let transfer = self.transfers.get_mut(&number).filter(|it| !it.is_asked)?;
         let is_sure = transfer.lacks_input_since.is_some_and(|it| it <= evidence.horizon.saved);
+        let is_paid_out =
+            transfer.lacks_paid_out_since.is_some_and(|it| it <= evidence.horizon.saved);
         let question = match transfer.earlier {
             // Only once every round is saved that the earlier release can have answered from.
             Some(at) => is_sure.then(|| Question::earlier(&transfer.bytes, at))?,
+            None if is_paid_out && !mutant("ask-history-of-no-payout") => {
+                Question::paid_out(transfer.checked.bytes())
+            }
             None if self.watched.contains(&number) => {
                 let is_unapplied = transfer.lacks_input_since.is_none();
                 Question::watched(transfer.checked.bytes(), is_unapplied).owed_if(!is_sure)

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use headwater_format::{
     Address, Body, Chunk, EntryId, Header, Output, Parcel, Proposals, Salt, Seal, SealVersion,
@@ -13,7 +14,7 @@ use headwater_store::{Disk, FakeDisk, Record, StoreConfig};
 
 use super::*;
 
-fn parcel(transfers: &[&[u8]]) -> Parcel {
+pub fn parcel(transfers: &[&[u8]]) -> Parcel {
     let chunks = Chunk::pack(transfers.iter().copied());
     let seal = Seal {
         round: 1,

@@ -152,13 +152,18 @@ impl Offsite {
         let last = self.db.final_certificate().filter(|_| !self.findings.borrow().has_settlement);
         let Some(certificate) = last.map(Arc::unwrap_or_clone) else { return Ok(()) };
         self.require_own_store().await?;
-        let (head, text) = (certificate.header.head, pretty_json(&Settlement { certificate }));
+        let life = self.manifest.borrow().at(certificate.header.edition()).life();
+        let text = pretty_json(&Settlement { certificate });
         // Readers check it by the folder's manifest, and nobody renews that in a folder out of use.
         let manifest = pretty_json(&*self.manifest.borrow());
         self.bucket.put_in_archives(MANIFEST_FILE, manifest.into()).await?;
         self.bucket.put_in_archives(SETTLEMENT_FILE, text.into()).await?;
         let unknown = "the main ledger does not say when the head settled";
-        let time_ms = self.ledger.settled_ms(head).await.context(unknown)?.context(unknown)?;
+        let lives = self.ledger.head(life).await.context(unknown)?.and_then(|it| it.lives);
+        let time_ms = match lives.as_ref().and_then(|it| it.ending_of(life)) {
+            Some(stay) => stay.time_ms,
+            None => self.ledger.settled_ms(life).await.context(unknown)?.context(unknown)?,
+        };
         self.bucket.put_in_archives(SETTLED_MS_FILE, pretty_json(&time_ms).into()).await?;
         self.findings.borrow_mut().has_settlement = true;
         Ok(())

@@ -1,6 +1,7 @@
 //! What a thief links before a book's first adoptions are complete comes after all that they adopt.
 
 use super::*;
+use crate::wallets::disk::{Disk, SharedDisk};
 use crate::wallets::world::key;
 
 impl World {
@@ -50,7 +51,7 @@ fn a_payment_stands_although_its_book_had_adopted_through_a_thiefs() {
         assert_eq!(world.pay(1, "rent", MAIN)?, look);
         Ok(look)
     };
-    assert_needs("wallet-misses-a-completion", Promise::W3, story, is_saved);
+    assert_needs("wallet-misses-a-completion", Promise::W2, story, is_saved);
 }
 
 #[test]
@@ -73,15 +74,12 @@ fn an_ending_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
 
 #[test]
 fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() {
-    for (rule, promise) in [
-        ("wallet-believes-an-early-stop", Promise::W3),
-        ("wallet-believes-an-early-adoption", Promise::W2),
-    ] {
+    for rule in ["wallet-believes-an-early-stop", "wallet-believes-an-early-adoption"] {
         let story = |seed| {
             let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
             world.pay_as_before("rent", SIDE)?;
             world.upgrade()?;
-            if promise == Promise::W2 {
+            if rule.ends_with("adoption") {
                 world.link_as_stranger("planter", Note::Paid(rent))?;
                 world.adopt_as_thief(MAIN, "planter")?;
             } else {
@@ -91,7 +89,7 @@ fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() 
             world.link_as_thief(world.address(MAIN), Note::Paid(IdHash::of("loot")))?;
             world.look_by_command("rent")
         };
-        assert_needs(rule, promise, story, is_saved);
+        assert_needs(rule, Promise::W3, story, is_saved);
     }
 }
 
@@ -219,23 +217,49 @@ fn a_standby_does_not_tell_a_thiefs_link_while_an_older_wallet_can_still_pay_the
     assert_needs("wallet-tells-links-of-earmarked-ids", Promise::W2, story, is_saved);
 }
 
+/// The side account's book has paid `rent`. The first wallet has read a thief's link for it in the
+/// main account's book, and has lacked nothing.
+fn after_a_link_for_a_paid_id(seed: u64, feigns_adoptions: bool) -> Verdict<World> {
+    let mut world = World::scripted(seed, true)?;
+    world.start(1, Role::Command, vec![account(SIDE)]);
+    world.wait(1)?;
+    world.invoice("rent", 5);
+    assert!(is_saved(&world.pay(1, "rent", SIDE)?));
+    if feigns_adoptions {
+        world.feign_adoptions(world.address(MAIN))?;
+    }
+    world.start(0, Role::Standby, vec![account(MAIN)]);
+    world.wait(1)?;
+    let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
+    world.link_as_thief(world.address(MAIN), failure)?;
+    world.wait(2).map(|()| world)
+}
+
 #[test]
-fn a_thiefs_early_link_is_in_doubt_once_a_book_with_a_gap_is_joined() {
-    let story = |seed| {
-        let mut world = World::scripted(seed, true)?;
-        world.start(1, Role::Command, vec![account(SIDE)]);
-        world.wait(1)?;
-        world.invoice("rent", 5);
-        assert!(is_saved(&world.pay(1, "rent", SIDE)?));
-        world.start(0, Role::Standby, vec![account(MAIN)]);
-        world.wait(1)?;
-        let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
-        world.link_as_thief(world.address(MAIN), failure)?;
-        world.wait(2)?;
+fn a_thiefs_link_is_in_doubt_once_a_book_with_a_gap_is_joined() {
+    let story = |seed, feigns_adoptions| {
+        let mut world = after_a_link_for_a_paid_id(seed, feigns_adoptions)?;
         world.lose_history();
         world.rekey(SIDE, Some(world.address(MAIN)))?;
         world.serve(0)?;
         world.send(0, "rent", SIDE)
+    };
+    assert_always(|seed| story(seed, false), has_ended(Unpaid::Stopped));
+    let rule = "wallet-weighs-only-the-gaps-that-it-knew";
+    assert_needs(rule, Promise::W2, |seed| story(seed, true), has_ended(Unpaid::Stopped));
+}
+
+#[test]
+fn a_thiefs_early_link_is_in_doubt_once_its_books_first_adoptions_are_gone() {
+    let story = |seed| {
+        let mut world = after_a_link_for_a_paid_id(seed, false)?;
+        world.wallets[0].engine = None;
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.serve(1)?;
+        world.lose_history();
+        world.start(0, Role::Standby, vec![account(MAIN)]);
+        world.wait(2)?;
+        world.look_with_date(0, "rent")
     };
     let rule = "wallet-takes-an-unfinished-book-for-whole";
     assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
@@ -263,7 +287,7 @@ fn a_cancellation_stands_against_a_later_memo_that_its_thief_has_adopted_first()
         world.pay(0, "rent", MAIN)
     };
     let rule = "wallet-orders-doubtful-memos-by-adoption";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
 #[test]
@@ -353,12 +377,12 @@ fn a_payment_at_a_former_address_stays_in_doubt_when_a_later_cancellation_gives_
         world.pay(1, "rent", MAIN)
     };
     let rule = "wallet-forgets-a-displaced-memo";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
+    assert_needs(rule, Promise::W2, story, has_rivals);
 }
 
 #[test]
 fn a_command_does_not_believe_a_thief_that_a_book_which_it_does_not_list_has_all_memos() {
-    let story = |seed| {
+    let story = |seed, has_settled: bool| {
         let mut world = World::scripted(seed, false)?;
         world.signers.push(account(2));
         world.sweep_as_before(&mut Past::default())?;
@@ -373,12 +397,16 @@ fn a_command_does_not_believe_a_thief_that_a_book_which_it_does_not_list_has_all
             world.link_as_thief(book, Note::Memos { of, heir: None, digest: None, vouches })?;
         }
         world.pay_as_thief("rent")?;
+        if has_settled {
+            world.settle();
+        }
         world.start(1, Role::Command, vec![account(SIDE)]);
         world.wait(2)?;
         world.look(1, "rent")
     };
     let is_barred = |reply: &Reply| matches!(reply, Err(Refusal::Barred(Bar::UnlistedBook(_))));
-    assert_needs("wallet-believes-an-unlisted-book", Promise::W2, story, is_barred);
+    assert_needs("wallet-believes-an-unlisted-book", Promise::W2, |it| story(it, false), is_barred);
+    assert_needs("wallet-believes-a-settled-book", Promise::W2, |it| story(it, true), is_barred);
 }
 
 #[test]
@@ -423,6 +451,32 @@ fn an_old_record_does_not_hide_a_closed_book_from_a_standby() {
         world.run_us(SECOND_US / 5)?;
         world.look(1, "rent")
     };
+    assert_always(story, is_saved);
+}
+
+#[test]
+fn a_standby_does_not_tell_a_thiefs_link_after_an_account_has_begun_a_book_of_its_own() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.link_as_thief(world.address(MAIN), Note::Nonce(0))?;
+        world.invoice("rent", 5);
+        world.start(0, Role::Standby, world.signers.clone());
+        world.run_us(SECOND_US + 10_000 * seed)?;
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.run_us(SECOND_US / 10)?;
+        assert!(is_pending(&world.send(1, "rent", SIDE)?));
+        world.run_us(SECOND_US / 10)?;
+        assert!(is_saved(&world.send(1, "rent", SIDE)?));
+        let failure = Note::Unpaid(IdHash::of("rent"), Unpaid::TooLittle);
+        world.link_as_thief(world.address(MAIN), failure)?;
+        world.engine(0).want_all_read();
+        for _ in 0..100 {
+            world.run_us(SECOND_US / 100)?;
+            let _ = world.look(0, "rent")?;
+        }
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.pay(0, "rent", SIDE)
+    };
     assert_needs("wallet-stands-by-on-an-old-record", Promise::W2, story, is_saved);
 }
 
@@ -466,4 +520,67 @@ fn a_cancellation_that_is_gone_does_not_give_way_to_a_copy() {
         world.pay(1, "rent", MAIN)
     };
     assert_needs("wallet-believes-a-copy-behind-a-gap", Promise::W2, story, is_in_doubt);
+}
+
+#[test]
+fn an_id_that_has_ended_is_not_pending_while_a_standby_holds_its_link_back() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        let (side, mut durable) = (world.address(SIDE), world.wallets[0].disk.copy());
+        let unbound = world.head.proven(side, world.head.saved());
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        // A power cut has left the order, and lost its ending.
+        let Disk { orders, ended, .. } = world.wallets[0].disk.copy();
+        (durable.orders, durable.ended) = (orders, ended);
+        world.wallets[0].disk = SharedDisk::new(durable);
+        world.start(0, Role::Standby, world.signers.clone());
+        world.engine(0).poll(0).unwrap();
+        world.tell(0, Event::Record(side, unbound))?;
+        let main = world.head.proven(world.address(MAIN), world.head.saved());
+        world.tell(0, Event::Record(world.address(MAIN), main))?;
+        while world.engine(0).summary().read_through == 0 || !world.engine(0).knows_all() {
+            world.run_us(100)?;
+        }
+        let _ = world.look(0, "rent")?;
+        world.wait(2)?;
+        world.look(0, "rent")
+    };
+    assert_needs("wallet-calls-a-held-link-pending", Promise::W2, story, is_saved);
+}
+
+/// Its journal is new, and was given nothing of the head before, in which the id was paid.
+#[test]
+fn a_standby_that_is_shown_the_book_from_before_its_adoptions_does_not_tell_a_thiefs_payment() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.settle();
+        world.wait(2)?;
+        world.go_to_next_head()?;
+        world.last_head.as_mut().unwrap().1 = false;
+        world.skew_ms = 4000 * (seed % 2) as i64;
+        world.feign_adoptions(world.address(MAIN))?;
+        world.pay_as_thief("rent")?;
+        let past = world.head.saved();
+        world.wallets[0].disk = world.new_disk();
+        world.serve(0)?;
+        world.wallets[1].disk = world.new_disk();
+        world.start(1, Role::Standby, world.signers.clone());
+        world.wallets[1].shown_through = Some(past);
+        world.wait(2)?;
+        let reply = world.look_with_date(1, "rent")?;
+        world.wallets[1].shown_through = None;
+        world.wait(4)?;
+        world.run_round(&[])?;
+        world.wait(2)?;
+        assert!(is_in_doubt(&world.look_with_date(1, "rent")?));
+        Ok(reply)
+    };
+    let waits = |reply: &Reply| *reply == Err(Refusal::StandingBy);
+    assert_needs("wallet-believes-an-old-view", Promise::W2, story, waits);
 }

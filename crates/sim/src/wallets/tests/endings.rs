@@ -129,8 +129,8 @@ fn a_command_does_not_believe_how_far_an_old_command_has_read() {
         let mut world = World::scripted(0, false)?;
         world.pay_as_before("rent", MAIN)?;
         world.lose_history();
-        let mut old = world.new_disk();
-        old.write(with_sum(world.old_memory(&Past::default(), 5)), true).unwrap();
+        let old = world.new_disk();
+        old.store(with_sum(world.old_memory(&Past::default(), 5)), true).unwrap();
         let mut import =
             Import::new(Cache::open(world.wallets[0].disk.clone()).unwrap(), world.head.id);
         if is_of_command { import.cache_of_command(&old) } else { import.cache(&old) }.unwrap();

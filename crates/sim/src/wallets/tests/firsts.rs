@@ -72,7 +72,7 @@ fn a_payment_just_before_a_closed_book_is_adopted_does_not_hide_its_cancellation
         world.look(1, "rent")
     };
     let rule = "wallet-believes-links-before-an-adoption";
-    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
 fn cancelled_as_before(seed: u64, id: &str) -> Verdict<World> {

@@ -85,3 +85,60 @@ fn behind_a_gap_an_older_orders_payment_is_in_doubt_whoever_has_signed_it() -> V
     }
     Ok(())
 }
+
+/// `rent` is made and paid many rounds after all that is gone. No member is the firm's own.
+fn paid_long_after_a_gap(seed: u64) -> Verdict<World> {
+    let mut world = World::scripted(seed, true)?;
+    world.has_own_member = false;
+    world.serve(0)?;
+    world.lose_history();
+    world.wait(1)?;
+    world.invoice("rent", 5);
+    world.wait(1)?;
+    (0..150).try_for_each(|_| world.run_round(&[]).map(drop))?;
+    assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+    Ok(world)
+}
+
+#[test]
+fn the_first_payment_after_a_gap_is_saved_at_another_firms_member() {
+    // The order comes while the wallet catches up, after that, or after its next start.
+    for starts in 0..3 {
+        let story = |seed| {
+            let mut world = paid_long_after_a_gap(seed)?;
+            match starts {
+                0 => world.start(1, Role::Service, world.signers.clone()),
+                _ => (0..starts).try_for_each(|_| world.serve(1))?,
+            }
+            let reply = world.pay(1, "rent", MAIN)?;
+            require!(W3, is_saved(&reply), "rent is in doubt for rounds that are kept");
+            Ok(reply)
+        };
+        assert_needs("wallet-reads-no-rounds-after-a-gap", Promise::W3, story, is_saved);
+    }
+}
+
+#[test]
+fn a_link_that_a_member_has_hidden_after_a_gap_stays_in_that_gap() {
+    let story = |seed| {
+        let mut world = paid_long_after_a_gap(seed)?;
+        world.invoice("wage", 5);
+        assert!(is_saved(&world.pay(0, "wage", MAIN)?));
+        world.wallets[0].engine = None;
+        // Both members leave these out when they name the book's rounds.
+        let (book, gone) = (world.address(MAIN), world.head.gone_through);
+        let hidden = gone + 1..=world.invoices.all["rent"].paid.as_ref().unwrap().snapshot;
+        let links = world.head.links.get_mut(&book).unwrap();
+        let all = links.clone();
+        links.retain(|it| !hidden.contains(&it.1.snapshot));
+        world.serve(1)?;
+        assert_eq!(world.send(1, "rent", MAIN)?, Err(Refusal::CatchingUp));
+        world.wait(1)?;
+        assert!(is_too_old(&world.pay(1, "rent", MAIN)?));
+        let links = world.head.links.get_mut(&book).unwrap();
+        links.splice(..all.iter().filter(|it| !hidden.contains(&it.1.snapshot)).count(), all);
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-overlooks-hidden-links", Promise::W1, story, is_saved);
+}

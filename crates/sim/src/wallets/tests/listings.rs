@@ -1,8 +1,10 @@
 //! Listings of entries that are false, or very long.
 
 use headwater_format::{Asset, EntryId, Offer, Offered};
+use headwater_inquiry::listings::Group;
 
 use super::*;
+use crate::wallets::scene::{Known, Scene, View, at_once};
 
 /// The member lists a customer's 5,000 as the account's, which has 1,000.
 fn pay_on_a_padded_listing(seed: u64, amount: u64) -> Verdict<Reply> {
@@ -143,4 +145,36 @@ fn an_order_fails_although_a_member_shows_its_gone_offer() {
         };
         assert_needs(rule, Promise::W3, story, has_ended(Unpaid::OfferGone));
     }
+}
+
+#[test]
+fn a_listing_with_no_barrier_fails_no_order_and_shows_all_that_was_seen_saved() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    let customer = world.address(MAIN).sub_account(8);
+    // The member lists the last snapshot whose number is a multiple of four.
+    while world.head.saved() % 4 != 0 {
+        world.run_round(&[])?;
+    }
+    let old = world.head.saved();
+    let inputs = vec![world.head.coins(world.address(MAIN))[0].id];
+    let payment = witnessed(Body::new(inputs, vec![Output::new(1000, customer)]), [owner()]);
+    world.head.run(0, &[(0, &payment)]);
+    let mut listed = |is_decisive, seen: u64| {
+        let known = Known { saved: seen.into(), ..Known::default() };
+        let views = [(); 2].map(|()| View::honest(&world.head, true));
+        let scene = &Scene::new(&world.head, &mut world.dice, &known, views);
+        let pocket = Pocket::of_coin(customer.account());
+        let group = Group { pocket, is_decisive, subs: vec![(customer.number, 5)] };
+        let Some(Event::Entries(_, said)) = at_once(group.ask(&scene)).unwrap().0.pop() else {
+            panic!("it has few entries")
+        };
+        said.for_the_head_to_check().coins.worth()
+    };
+    assert_eq!([listed(false, old), listed(true, old), listed(false, old + 1)], [0, 1000, 1000]);
+    assert_eq!(with_mutant("wallet-decides-with-no-barrier", || listed(true, old)), Some(0));
+    assert_eq!(
+        with_mutant("wallet-spends-from-an-old-listing", || listed(false, old + 1)),
+        Some(0)
+    );
+    Ok(())
 }

@@ -185,9 +185,7 @@ impl Market {
                 .for_each(|it| engine.handle(now_ms, it).unwrap());
             let Effects { transfers, questions, .. } = engine.poll(now_ms).unwrap();
             asked.extend(questions);
-            pool.extend(
-                transfers.iter().map(|it| (at, it.tag, witnessed((*it.body).clone(), it.keys()))),
-            );
+            pool.extend(transfers.iter().map(|it| (at, it.tag, witnessed(it.body(), it.keys()))));
         }
         if status.settled.is_some() {
             return;
@@ -335,4 +333,30 @@ fn a_transfer_is_not_given_up_as_stuck_while_its_member_is_away() {
     engine.handle(later_ms, Event::Connected).unwrap();
     let again = engine.poll(later_ms).unwrap().transfers;
     assert_eq!(again.first().map(|it| it.id), Some(sent.unwrap()));
+}
+
+#[test]
+fn a_capture_waits_for_no_listing() {
+    let is_captured_with_no_listing = || {
+        let mut market = Market::new(0);
+        market.wallets.truncate(2);
+        let end = |market: &mut Market, firm: usize, order| {
+            let request = Request::new("order".into(), Action::Pay(order));
+            (0..100).find_map(|_| {
+                market.wallets[1].1.retain(|it| !matches!(it, Question::Entries { .. }));
+                market.tick(false);
+                match market.wallets[firm].0.request(request.clone()).unwrap().ok()?.state {
+                    State::Ended { ending: Ending::Saved(link), .. } => Some(link),
+                    _ => None,
+                }
+            })
+        };
+        let offer = Offer { taker: address(1), price: None, until: Some(1000) };
+        let reservation = Order::offering(Entry::new(5, address(0)), offer, Vec::new()).unwrap();
+        let offered = reservation.offered(end(&mut market, 0, reservation.clone())).unwrap();
+        let capture = Order::ending(offered, Kind::Capture, Some(3), Vec::new()).unwrap();
+        end(&mut market, 1, capture).is_some()
+    };
+    assert!(is_captured_with_no_listing());
+    assert_eq!(with_mutant("wallet-lists-for-a-capture", is_captured_with_no_listing), Some(false));
 }

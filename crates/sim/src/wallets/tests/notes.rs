@@ -61,7 +61,7 @@ fn a_thiefs_heir_does_not_cut_short_the_feed_of_an_address_that_is_given_up_late
 }
 
 #[test]
-fn a_withdrawal_to_the_owner_of_an_unlisted_address_is_stopped() -> Verdict {
+fn a_withdrawal_to_the_owner_of_an_unlisted_address_has_no_status() -> Verdict {
     let mut world = World::scripted(0, true)?;
     world.serve(0)?;
     let (book, own) = (world.address(MAIN), outsider("thief"));
@@ -76,7 +76,7 @@ fn a_withdrawal_to_the_owner_of_an_unlisted_address_is_stopped() -> Verdict {
     let order = Action::PayOwner(Order::new(book, to(Address::owner_only(owner()))));
     for (wallet, action) in [(0, Action::Look), (0, order.clone()), (1, order), (1, Action::Look)] {
         let reply = world.engine(wallet).request(Request::new("payout".into(), action)).unwrap();
-        assert!(has_ended(Unpaid::Stopped)(&reply), "{reply:?}");
+        assert!(has_rivals(&reply), "{reply:?}");
     }
     Ok(())
 }

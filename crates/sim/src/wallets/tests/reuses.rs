@@ -129,8 +129,8 @@ fn a_journal_of_the_last_release_hands_on_the_feed_of_a_second_turn() -> Verdict
     let reuses = BTreeMap::from([(reused, BTreeMap::from([((end - 1, sender), reuse)]))]);
     let mut rows = world.old_memory(&Past::default(), 7);
     rows.insert(b"mn".into(), headwater_format::encode(&([0u8; 24], reuses, [0u8; 21])));
-    let mut old = world.new_disk();
-    old.write(with_sum(rows), true).unwrap();
+    let old = world.new_disk();
+    old.store(with_sum(rows), true).unwrap();
     let mut import =
         Import::new(Cache::open(world.wallets[0].disk.clone()).unwrap(), world.head.id);
     import.cache(&old).and_then(|()| import.finish()).unwrap();

@@ -4,29 +4,76 @@ use headwater_format::{EntryId, Offer, Offered};
 
 use super::*;
 
+impl World {
+    fn with_two_copies(seed: u64) -> Verdict<Self> {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).try_for_each(|wallet| world.serve(wallet)).map(|()| world)
+    }
+
+    /// Gives wallet 0 so many orders, one in each `gap_us`. They have no invoices, whose checks
+    /// would take too long. Returns how many it did not sign at once.
+    fn keep_busy(&mut self, orders: std::ops::Range<u32>, gap_us: u64) -> Verdict<usize> {
+        let mut held = 0;
+        for count in orders {
+            let (from, id) = (self.address(MAIN), format!("load-{count}"));
+            self.wallets[0].load.insert(IdHash::of(&id));
+            let order = Action::Pay(Order::new(from, Output::new(1, from)));
+            assert!(self.engine(0).request(Request::new(id, order)).unwrap().is_ok());
+            self.tell(0, Event::Answers(Vec::new()))?;
+            held += usize::from(self.engine(0).funds(from).queued > 0);
+            self.run_us(gap_us)?;
+        }
+        Ok(held)
+    }
+
+    /// Whether wallet 1, of which nothing has told wallet 0, pays while that takes these orders.
+    fn is_paid_beside(&mut self, orders: u32, gap_us: u64) -> Verdict<bool> {
+        self.wallets[1].lag_us = 30_000;
+        self.invoice("rent", 5);
+        self.keep_busy(0..500, gap_us)?;
+        assert!(is_pending(&self.send(1, "rent", SIDE)?));
+        self.keep_busy(500..orders, gap_us)?;
+        Ok(self.invoices.all["rent"].paid.is_some())
+    }
+}
+
 #[test]
 fn a_busy_wallet_leaves_another_a_turn() {
-    let is_paid = |seed| {
-        let mut world = World::scripted(seed, true)?;
-        (0..2).try_for_each(|wallet| world.serve(wallet))?;
-        world.wallets[1].lag_us = 30_000;
-        world.invoice("rent", 5);
-        for count in 0..12_000 {
-            // These have no invoices, whose checks would take too long.
-            let (from, id) = (world.address(MAIN), format!("load-{count}"));
-            world.wallets[0].load.insert(IdHash::of(&id));
-            let order = Action::Pay(Order::new(from, Output::new(1, from)));
-            assert!(world.engine(0).request(Request::new(id, order)).unwrap().is_ok());
-            world.tell(0, Event::Answers(Vec::new()))?;
-            world.run_us(1000)?;
-            if count == 500 {
-                assert!(is_pending(&world.send(1, "rent", SIDE)?));
-            }
-        }
-        Verdict::Ok(world.invoices.all["rent"].paid.is_some())
-    };
+    let is_paid = |seed| World::with_two_copies(seed)?.is_paid_beside(5000, 1000);
     assert!((0..3).all(|seed| is_paid(seed).unwrap()));
-    assert_eq!(with_mutant("wallet-keeps-its-turn", || is_paid(0).unwrap()), Some(false));
+    for rule in ["wallet-keeps-its-turn", "wallet-never-rings"] {
+        assert_eq!(with_mutant(rule, || is_paid(0).unwrap()), Some(false));
+    }
+}
+
+#[test]
+fn the_bell_takes_the_owners_key_as_well_as_the_accounts() -> Verdict {
+    let mut world = World::scripted(0, true)?;
+    world.serve(0)?;
+    let as_owner = |it: &Signer| Signer { key: super::super::world::key("owner", 0), ..it.clone() };
+    world.start(1, Role::Service, world.signers.iter().map(as_owner).collect());
+    world.wait(2)?;
+    assert!(world.is_paid_beside(1500, 5000)?);
+    Ok(())
+}
+
+#[test]
+fn another_wallet_gets_its_turn_although_the_busy_ones_member_hides_the_bell() {
+    let is_paid = || {
+        let mut world = World::with_two_copies(0)?;
+        world.wallets[0].hears_no_bell = true;
+        world.is_paid_beside(5100, 20_000)
+    };
+    assert!(is_paid().unwrap());
+    assert_eq!(with_mutant("wallet-pauses-only-for-a-bell", || is_paid().unwrap()), Some(false));
+}
+
+#[test]
+fn a_busy_wallet_that_is_alone_signs_each_order_at_once() -> Verdict {
+    let mut world = World::with_two_copies(0)?;
+    world.keep_busy(0..100, 10_000)?;
+    assert_eq!(world.keep_busy(100..3000, 10_000)?, 0);
+    Ok(())
 }
 
 #[test]

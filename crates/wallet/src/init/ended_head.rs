@@ -1,0 +1,65 @@
+//! Beginning after a head whose ids the new book never gets. It pays only orders that are made later.
+//! See `journal/decisions/the-stay.md`.
+
+use anyhow::{Context, Result, ensure};
+use headwater_book::Scope;
+use headwater_files::fingerprint;
+use headwater_format::{HeadId, PublicKey};
+
+use crate::Setup;
+
+impl Setup {
+    /// What the book is to adopt, and the time from which the old head can neither pay nor fail an id.
+    pub(super) async fn end_of(
+        &self,
+        head: HeadId,
+        old_owner: Option<PublicKey>,
+    ) -> Result<(Scope, u64)> {
+        let (ledger, name, owners) = (self.verifier.ledger()?, fingerprint(head), self.owners());
+        let first = ledger.head(head).await?.map(|it| it.manifest.first().clone());
+        let first = first.filter(|it| it.head_id() == head);
+        let first = first.with_context(|| format!("the main ledger has no head {name}"))?;
+        let (last, time_ms) = match self.verifier.settlement_of(head).await? {
+            Some(settled) => (settled.header, settled.time_ms.unwrap_or(0)),
+            None => {
+                let old_owners = old_owner.map_or(owners.clone(), |it| vec![it]);
+                let stop = ledger.reached(&first, &old_owners).await?.and_then(|it| it.stop);
+                let (_, ended) = stop.filter(|it| it.0.is_for_good).with_context(|| {
+                    format!(
+                        "the main ledger shows no final payout of this firm from head {name}, so an \
+                         order could be paid in both: wait for that. If a stay has left the firm \
+                         out, and it has a new funds key, give the old one with --old-owner"
+                    )
+                })?;
+                (ended.last, ended.time_ms)
+            }
+        };
+        // The old wallet fails orders up to the last block in which the payout was not final.
+        let tip = ledger.blocks(ledger.info().await?.height).await?;
+        let tip_ms = tip.first().context("the main ledger has rolled back: run it again")?.time_ms;
+        let time_ms = time_ms.max(last.highest_time_ms()).max(tip_ms);
+        Ok((Scope::of_ended_head(last.hash(), owners[0]), time_ms))
+    }
+
+    /// The key in an address spends again in a new head, even if the old head had replaced it.
+    pub(super) async fn require_fresh_accounts(&self) -> Result<()> {
+        let manifest = self.verifier.manifest();
+        for (name, signer) in &self.signers {
+            let (account, key) = (signer.address, signer.key.public());
+            let is_revoked = match account.account {
+                Some(_) => self.verifier.ledger()?.revocation(&account).await?.is_some(),
+                None => false,
+            };
+            ensure!(
+                account.is_spendable_by(&key) && !is_revoked && signer.formers.is_empty(),
+                "`accounts.{name}` has had another key or address, which would work again in this \
+                 head: give it a new key, and leave out its `address` and `former`"
+            );
+            ensure!(
+                !manifest.has_paid_out(&account.owner),
+                "a stay has paid out the owner of `accounts.{name}`: give the firm's new funds key"
+            );
+        }
+        Ok(())
+    }
+}
