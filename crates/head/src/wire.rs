@@ -62,8 +62,8 @@ pub enum BadMessage {
 
 /// The most that an honest member sends in a message that starts like this one.
 fn most_bytes(message: &[u8]) -> usize {
-    // By their place in `Found`: rounds, a checkpoint's index, history, and rounds again.
-    let is_long = |found| matches!(found, 0 | 1 | 3 | 7);
+    // By their place in `Found`: rounds, a checkpoint's index, history, and rounds in two more forms.
+    let is_long = |found| matches!(found, 0 | 1 | 3 | 7 | 9);
     match message.split_first() {
         Some((&FETCHED_TAG, mut rest)) => match <(Fetch, u8)>::deserialize(&mut rest) {
             Ok((_, found)) if is_long(found) => MAX_MESSAGE_BYTES,
@@ -126,6 +126,7 @@ mod tests {
         assert!(!is_taken(fetched(Found::Pieces(vec![Vec::new(); 3 << 20]))));
         assert!(is_taken(fetched(Found::Pieces(vec![vec![0; REPLY_BYTES / 4]; 5]))));
         assert!(is_taken(fetched(Found::History(Offer::Part(vec![0; 3 * REPLY_BYTES])))));
+        assert!(is_taken(fetched(Found::Packed(vec![0; REPLY_BYTES + 16 * MAX_PARCEL_BYTES]))));
         let Message::Parcel { parcel, .. } = parcel(most_chunks, 0) else { panic!("no parcel") };
         assert!(is_taken(Message::Seals(vec![(parcel.seal, parcel.signature); 16])));
     }
