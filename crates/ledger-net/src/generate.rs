@@ -15,7 +15,7 @@ pub fn generate_chain(
     let service = Service::open(options)?;
     for transfers in blocks {
         for transfer in transfers {
-            service.admit(Candidate::new(transfer)?.verified_before())??;
+            service.admit(Candidate::new(transfer)?.verified_before(), &[])??;
         }
         service.mine_on_time()?;
         service.snapshot_if_due()?;

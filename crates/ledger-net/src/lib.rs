@@ -10,6 +10,7 @@ mod client;
 mod clock;
 mod dated_tip;
 mod follow;
+mod forgotten;
 mod gateways;
 mod generate;
 mod journal;

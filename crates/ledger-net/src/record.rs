@@ -10,7 +10,7 @@ use headwater_ledger::{Candidate, Config, Flood, Held, Ledger, Pledge, Rollback,
 
 use crate::leases::lease_ms;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     Created {
         id: LedgerId,
@@ -50,6 +50,11 @@ pub(crate) enum Record {
     UpgradedToV6,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it gives another block than before; use the version that wrote this journal")]
+pub(crate) struct OtherBlock;
+
+#[derive(Clone)]
 pub(crate) struct Replayed {
     pub ledger: Ledger,
     /// The settings that it was last started with.
@@ -80,10 +85,7 @@ impl Replayed {
             Record::Flooded(flood) => ledger.set_flood(flood),
             // A full queue refuses it again, and notes its bid again.
             Record::Offered(it) => _ = ledger.admit(Candidate::new(it)?.verified_before()),
-            Record::Mined { hash } => ensure!(
-                ledger.mine().hash == hash,
-                "it gives another block than before; use the version that wrote this journal"
-            ),
+            Record::Mined { hash } => ensure!(ledger.mine().hash == hash, OtherBlock),
             Record::RolledBack(rollback) => _ = ledger.roll_back(&rollback)?,
             Record::UpgradedToV2 => ledger.upgrade(Rules::V2),
             Record::UpgradedToV3 => ledger.upgrade(Rules::V3),

@@ -60,7 +60,7 @@ impl IntoResponse for Problem {
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match failure {
-            Failure::Refused(_) => bad_request(failure),
+            Failure::Refused(_) | Failure::Unrecordable => bad_request(failure),
             Failure::Busy(_) => Self(StatusCode::TOO_MANY_REQUESTS, failure.to_string()),
             Failure::Disk(_) | Failure::Unread(_) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string())
@@ -188,7 +188,7 @@ async fn offer(State(app): Shared, Query(query): Query<OfferQuery>, body: Bytes)
     }
     let transfer = decode::<Transfer>(&body).map_err(|_| Invalid::from(Flaw::Undecodable).into());
     let outcome = match transfer.and_then(Candidate::new) {
-        Ok(candidate) => app.admission.offer(candidate.with_former_tags(former_tags)).await?,
+        Ok(candidate) => app.admission.offer(candidate, former_tags).await?,
         Err(error) => Err(error),
     };
     Ok(encode(&outcome).into_response())

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Address, BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, PublicKey, RUN_BEGINS_AT,
-    Transfer, Unit, ViewQuery, encode,
+    Transfer, Unit, ViewQuery, decode, encode,
 };
 use headwater_ledger::{
     Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Pledge, Pledged, Rollback,
-    Rules, Verified,
+    Rules, Tag, Verified,
 };
 use headwater_lookout::Now;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
@@ -39,6 +40,8 @@ const UNRECORDED_MS: u64 = 5_000;
 pub(crate) enum Failure {
     #[error(transparent)]
     Refused(#[from] ControlError),
+    #[error("the ledger's binary format cannot hold that")]
+    Unrecordable,
     #[error("{0}; offer it again shortly")]
     Busy(String),
     #[error("the ledger has stopped, as it cannot use its disk: {0}")]
@@ -46,6 +49,12 @@ pub(crate) enum Failure {
     /// The ledger goes on, and the caller may try again.
     #[error("the ledger could not read its disk just now: {0}")]
     Unread(std::io::Error),
+}
+
+/// What a replay will read. JSON can say more than a record does, and that must have no effect.
+fn as_recorded<T: BorshSerialize + BorshDeserialize>(value: &T) -> Result<T, Failure> {
+    let bytes = borsh::to_vec(value).ok();
+    bytes.and_then(|bytes| decode(&bytes).ok()).ok_or(Failure::Unrecordable)
 }
 
 struct Durable {
@@ -209,20 +218,26 @@ impl Service {
     }
 
     /// Not synced: the next block's sync covers it, and until then it is only queued.
-    pub fn admit(&self, verified: Verified) -> Result<Result<Offered, OfferError>, Failure> {
+    pub fn admit(
+        &self,
+        verified: Verified,
+        former_tags: &[Tag],
+    ) -> Result<Result<Offered, OfferError>, Failure> {
         let record = encode(&Record::Offered(verified.transfer().clone()));
-        let (mut durable, twins) = loop {
+        let (mut durable, tags, twins) = loop {
             let (tags, old) =
-                self.read(|ledger| (ledger.tags_of(&verified), ledger.old_blocks()))?;
+                self.read(|ledger| (ledger.tags_of(&verified, former_tags), ledger.old_blocks()))?;
             let twins = self.read_unlocked(|| old.possible_twins(&tags))?;
             let durable = self.durable.write();
-            if durable.ledger.has_all_after(&old) && durable.ledger.tags_of(&verified) == tags {
-                break (durable, twins);
+            if durable.ledger.has_all_after(&old)
+                && durable.ledger.tags_of(&verified, former_tags) == tags
+            {
+                break (durable, tags, twins);
             }
         };
         let Durable { ledger, journal, .. } = &mut *durable;
         let turned_away_fee = ledger.turned_away_fee();
-        let is_unused = self.read_unlocked(|| ledger.check_tag(&verified, &twins))?;
+        let is_unused = self.read_unlocked(|| ledger.check_tag(&verified, &tags, &twins))?;
         let outcome = is_unused.and_then(|()| ledger.admit(verified));
         self.check_disk()?;
         if outcome == Ok(Offered::Queued) || ledger.turned_away_fee() != turned_away_fee {
@@ -283,6 +298,7 @@ impl Service {
     }
 
     pub fn roll_back(&self, rollback: Rollback) -> Result<RolledBack, Failure> {
+        let rollback = as_recorded(&rollback)?;
         let depth = rollback.depth;
         let done = self.commit(|ledger| {
             let old_height = ledger.tip().height;
@@ -303,6 +319,7 @@ impl Service {
     }
 
     pub fn pledge(&self, pledge: Pledge) -> Result<Pledged, Failure> {
+        let pledge = as_recorded(&pledge)?;
         match self.read(|ledger| ledger.answer_without_change(&pledge))? {
             Some(answer) => Ok(answer),
             None => {
@@ -312,6 +329,7 @@ impl Service {
     }
 
     pub fn faucet(&self, entries: Vec<Entry>) -> Result<Vec<EntryId>, Failure> {
+        let entries = as_recorded(&entries)?;
         self.commit(|ledger| Ok((ledger.faucet(&entries)?, vec![Record::Granted(entries)])))
     }
 
@@ -343,6 +361,8 @@ impl Service {
         // These stand even if the change is refused.
         self.or_stop(first.try_for_each(|record| journal.append(&encode(&record))))?;
         let (result, records) = change(ledger)?;
+        // After a read that failed, a replay could come to another block.
+        self.check_disk()?;
         let written = records.iter().try_for_each(|record| journal.append(&encode(record)));
         self.or_stop(written.and_then(|()| journal.sync()))?;
         let hash = ledger.tip().hash;
@@ -363,6 +383,9 @@ impl Service {
         self.disk_error.borrow().clone().map_or(Ok(()), |error| Err(Failure::Disk(error)))
     }
 }
+
+#[cfg(test)]
+mod replays;
 
 #[cfg(test)]
 mod tests {

@@ -6,6 +6,7 @@ use headwater_ledger::Ledger;
 
 use crate::ServerOptions;
 use crate::cache::{Cache, OtherJournal, Preface};
+use crate::forgotten::Forgotten;
 use crate::journal::Journal;
 use crate::record::{Record, Replayed};
 use crate::tables::look_up;
@@ -25,15 +26,17 @@ pub(crate) fn restore(options: &ServerOptions, cache: &mut Cache) -> Result<(Rep
     let mut replayed = cache.load(&mut journal)?;
     let ahead = look_up(|| replayed.as_ref()?.ledger.archived_ahead())?;
     let has_caught_up = |ledger: &Ledger| ahead.is_none_or(|block| ledger.has_final(block));
+    let mut forgotten = Forgotten::default();
     journal.replay(cache.position, |record, synced| {
         let Some(replayed) = &mut replayed else {
             return Replayed::new(decode(record)?).map(|first| replayed = Some(first));
         };
-        replayed.apply(decode(record)?)?;
+        forgotten.apply(replayed, decode(record)?)?;
         let stretch = options.snapshot_bytes.saturating_mul(REPLAY_STRETCH);
         // A snapshot would write over the rows that show the journal to be another.
         let due = synced.filter(|at| cache.is_due(*at, stretch) && has_caught_up(&replayed.ledger));
-        due.map_or(Ok(()), |position| take_snapshot(replayed, position, cache))
+        due.filter(|_| !forgotten.is_in_doubt())
+            .map_or(Ok(()), |position| take_snapshot(replayed, position, cache))
     })?;
     let mut replayed = replayed.context("it has no records")?;
     ensure!(look_up(|| has_caught_up(&replayed.ledger))?, OtherJournal);

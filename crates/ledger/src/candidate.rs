@@ -1,5 +1,6 @@
 //! The checks that need no state: shape first, and signatures last as they cost the most.
 
+use std::io;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,13 +8,13 @@ use headwater_format::limits::{
     MAX_APPROVED, MAX_DEPOSIT_ENTRIES, MAX_MEMBERS, MAX_OUTPUTS, MAX_UNCREDITED, MAX_UNPAID,
 };
 use headwater_format::{
-    Address, BadCertificate, BadManifest, Certificate, Deposit, DepositId, Entry, HeadId, Invalid,
-    Manifest, Operation, OtherOwners, Page, PublicKey, Stay, Transfer, TransferId, Venue,
-    all_valid, approved_hash, check_shape, encoded_len,
+    BadCertificate, BadManifest, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest,
+    Operation, OtherOwners, Page, Stay, Transfer, TransferId, Venue, all_valid, approved_hash,
+    check_shape, encoded_len,
 };
 
 use crate::error::require;
-use crate::{OfferError, Violation};
+use crate::{OfferError, Tag, Violation};
 
 /// A well-formed transfer whose signatures nobody has checked.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -24,8 +25,18 @@ pub struct Candidate {
     /// Spares hashing a queued page again at every block.
     #[borsh(skip)]
     page_proven_for: OnceLock<OtherOwners>,
-    /// Other payers, each with the tag that this deposit's id has there. No block records them.
-    pub(crate) former_tags: Vec<(Address, PublicKey)>,
+    /// A candidate holds only what follows from its transfer, as the journal has no more.
+    #[borsh(serialize_with = "write_no_tags", deserialize_with = "skip_tags")]
+    room_for_tags: (),
+}
+
+fn write_no_tags((): &(), writer: &mut impl io::Write) -> io::Result<()> {
+    Vec::<Tag>::new().serialize(writer)
+}
+
+/// The snapshots of 0.10.0 have an offer's former tags here.
+fn skip_tags(reader: &mut impl io::Read) -> io::Result<()> {
+    Vec::<Tag>::deserialize_reader(reader).map(drop)
 }
 
 /// A transfer whose witnesses, certificate and manifest all bear true signatures.
@@ -60,17 +71,7 @@ impl Candidate {
             require(outputs <= MAX_OUTPUTS, Violation::TooManyOutputs)?;
         }
         let (id, byte_len) = (transfer.id(), encoded_len(&*transfer));
-        Ok(Self {
-            id,
-            transfer,
-            byte_len,
-            page_proven_for: OnceLock::new(),
-            former_tags: Vec::new(),
-        })
-    }
-
-    pub fn with_former_tags(self, former_tags: Vec<(Address, PublicKey)>) -> Self {
-        Self { former_tags, ..self }
+        Ok(Self { id, transfer, byte_len, page_proven_for: OnceLock::new(), room_for_tags: () })
     }
 
     /// Only for replaying this ledger's own record of transfers that it once verified.

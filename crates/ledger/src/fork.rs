@@ -113,6 +113,16 @@ impl Ledger {
         copy
     }
 
+    /// The transfers that wait for what they build on to come back.
+    pub fn orphans(&self) -> impl Iterator<Item = TransferId> {
+        self.orphans.iter().map(|orphan| orphan.verified.0.id)
+    }
+
+    /// Takes a transfer out of the queue. Only for replaying a ledger that did so and left no record.
+    pub fn forget(&mut self, id: TransferId) {
+        self.queue.extract_unless(|candidate| candidate.id != id);
+    }
+
     /// Offers each orphan again. One that loses to a rival, or waits too long, is forgotten.
     pub(crate) fn requeue_orphans(&mut self) {
         let height = self.tip().height;
@@ -147,7 +157,8 @@ impl Ledger {
                 if block.tx_count() + self.config.background_tx < self.config.tx_per_block
                     && let Ok(verified) = Candidate::new(transfer.clone()).and_then(verify)
                     && !self.repeats_payment(&verified)
-                    && let own = transfer.payment_tag().and_then(|_| self.tags_of(&verified).pop())
+                    && let own =
+                        transfer.payment_tag().and_then(|_| self.tags_of(&verified, &[]).pop())
                     && own.is_none_or(|it| !tags.contains(&it))
                 {
                     tags.extend(own);

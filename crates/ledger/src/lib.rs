@@ -42,4 +42,5 @@ pub use pledges::{Pledge, Pledged};
 pub use query::{DepositStatus, EntryCursor, EntryPage, HeadStatus, Supply, TransferStatus};
 pub use revocations::{FREE_REVOCATIONS_PER_BLOCK, Revocation};
 pub use state::DepositState;
+pub use tags::Tag;
 pub use window::{Held, Window};

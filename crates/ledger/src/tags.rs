@@ -11,7 +11,7 @@ use crate::state::DepositRecord;
 use crate::{Block, DepositState, Included, Ledger, OfferError, Verified};
 
 /// A payer, and its tag.
-type Tag = (Address, PublicKey);
+pub type Tag = (Address, PublicKey);
 
 /// Whether the payer has signed it. A deposit must also be refunded to it or to its owner.
 fn is_from(transfer: &Transfer, from: Address) -> bool {
@@ -96,8 +96,8 @@ impl Ledger {
         found
     }
 
-    /// Those that [`Self::check_tag`] looks under. Empty unless it is a new transfer with a tag.
-    pub fn tags_of(&self, verified: &Verified) -> Vec<Tag> {
+    /// Its own, after the `former` ones that its offer names. Empty unless it is a new transfer with a tag.
+    pub fn tags_of(&self, verified: &Verified, former: &[Tag]) -> Vec<Tag> {
         let (candidate, inputs) = (&verified.0, &verified.transfer().body.inputs);
         let Some(tag) = self.state.tag_of(candidate.id, &candidate.transfer) else {
             return Vec::new();
@@ -111,19 +111,22 @@ impl Ledger {
             Some(Operation::Deposit(terms)) => terms.refund,
             _ => self.state.entries[&inputs[0]].entry.address,
         };
-        candidate.former_tags.iter().copied().chain([(payer, tag)]).collect()
+        former.iter().copied().chain([(payer, tag)]).collect()
     }
 
-    /// Refuses a transfer that could take effect beside another of its payer's with the same tag,
-    /// or beside one that its offer names by a former address and its tag. `old` must come from
-    /// [`OldBlocks::possible_twins`].
+    /// Refuses a transfer that could take effect beside another under one of its
+    /// [`tags`](Self::tags_of). `old` must come from [`OldBlocks::possible_twins`].
     ///
     /// For deposits it checks only new offers, as a journal may have two such from before this rule.
-    pub fn check_tag(&self, verified: &Verified, old: &[Arc<Transfer>]) -> Result<(), OfferError> {
+    pub fn check_tag(
+        &self,
+        verified: &Verified,
+        tags: &[Tag],
+        old: &[Arc<Transfer>],
+    ) -> Result<(), OfferError> {
         let inputs = &verified.transfer().body.inputs;
         let excludes = |other: &Transfer| other.body.inputs.iter().any(|id| inputs.contains(id));
-        let recent =
-            self.tags_of(verified).into_iter().flat_map(|it| self.recent_tagged_deposits(it));
+        let recent = tags.iter().flat_map(|it| self.recent_tagged_deposits(*it));
         let mut tagged = old.iter().cloned().chain(recent);
         let twin = tagged.find(|other| !excludes(other) && self.may_take_effect(other));
         twin.map_or(Ok(()), |twin| Err(OfferError::TagUsed { by: twin.id() }))
@@ -132,10 +135,18 @@ impl Ledger {
     /// For a payment that a rollback brings. The ledger may have forgotten it once, and have taken
     /// another under its tag since.
     pub(crate) fn repeats_payment(&self, verified: &Verified) -> bool {
-        let twins = || self.old_blocks().possible_twins(&self.tags_of(verified));
-        verified.transfer().payment_tag().is_some()
-            && self.check_tag(verified, &twins()).is_err()
+        if verified.transfer().payment_tag().is_none() {
+            return false;
+        }
+        let tags = self.tags_of(verified, &[]);
+        self.check_tag(verified, &tags, &self.old_blocks().possible_twins(&tags)).is_err()
             && !mutant("rollback-repeats-payment")
+    }
+
+    /// The payments with a tag that wait in the queue.
+    pub fn queued_payments(&self) -> Vec<TransferId> {
+        let queued = self.queue.ranks().map(|rank| self.queue.get(rank));
+        queued.filter(|it| it.transfer.payment_tag().is_some()).map(|it| it.id).collect()
     }
 
     fn may_take_effect(&self, transfer: &Transfer) -> bool {

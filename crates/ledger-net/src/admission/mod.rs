@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use headwater_format::PublicKey;
-use headwater_ledger::{Candidate, OfferError, Offered, Screened, Unverified, Verified};
+use headwater_ledger::{Candidate, OfferError, Offered, Screened, Tag, Unverified, Verified};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -63,7 +63,8 @@ impl Admission {
         }
     }
 
-    pub async fn offer(&self, candidate: Candidate) -> Outcome {
+    /// A transfer is also refused if one of the `former_tags` has been used.
+    pub async fn offer(&self, candidate: Candidate, former_tags: Vec<Tag>) -> Outcome {
         if candidate.is_dispute() {
             return self.offer_dispute(candidate).await;
         }
@@ -73,7 +74,7 @@ impl Admission {
         (self.rate.check())
             .map_err(|_| Failure::Busy(format!("it takes {} offers a second", self.per_s)))?;
         let service = self.service.clone();
-        self.threads.run(move || check(&service, candidate, Unverified::verify)).await
+        self.threads.run(move || check(&service, candidate, &former_tags, Unverified::verify)).await
     }
 
     /// Makes blocks on the operator's order.
@@ -126,7 +127,7 @@ impl Admission {
         let (service, threads) = (self.service.clone(), self.dispute_threads.clone());
         // From here on it is checked even if its sender gives up waiting.
         let work =
-            move || (check(&service, candidate, |_| witnessed.verify()), hold, turn, place).0;
+            move || (check(&service, candidate, &[], |_| witnessed.verify()), hold, turn, place).0;
         joined(tokio::spawn(async move { threads.run(work).await })).await
     }
 
@@ -149,10 +150,11 @@ impl Admission {
 fn check(
     service: &Service,
     candidate: Candidate,
+    former_tags: &[Tag],
     verify: impl FnOnce(Unverified) -> Result<Verified, OfferError>,
 ) -> Outcome {
     match screen(service, candidate).map_continue(verify) {
-        Continue(Ok(verified)) => service.admit(verified),
+        Continue(Ok(verified)) => service.admit(verified, former_tags),
         Continue(Err(error)) => Ok(Err(error)),
         Break(outcome) => outcome,
     }

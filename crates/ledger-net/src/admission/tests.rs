@@ -39,7 +39,7 @@ impl Rig {
 
     fn send(&self, transfer: Transfer) -> JoinHandle<Result<Offered, OfferError>> {
         let (admission, candidate) = (self.admission.clone(), Candidate::new(transfer).unwrap());
-        tokio::spawn(async move { admission.offer(candidate).await.unwrap() })
+        tokio::spawn(async move { admission.offer(candidate, Vec::new()).await.unwrap() })
     }
 
     /// Keeps the thread for full checks busy until the sender is dropped.
@@ -104,10 +104,10 @@ async fn offers_beyond_the_waiting_places_are_refused_until_one_is_done() {
     let deposit = TestHead::new(LEDGER_ID, 0, 2, testkit::terms()).deposit(0, 1, 9);
     let candidate = Candidate::new(rig.paid(&testkit::key("payer", 0), deposit)).unwrap();
     let mut places = rig.admission.places.acquire_many(MAX_WAITING_OFFERS as u32).await.unwrap();
-    let refusal = rig.admission.offer(candidate.clone()).now_or_never();
+    let refusal = rig.admission.offer(candidate.clone(), Vec::new()).now_or_never();
     assert!(matches!(refusal, Some(Err(Failure::Busy(_)))));
     drop(places.split(1));
-    assert!(rig.admission.offer(candidate).await.is_ok());
+    assert!(rig.admission.offer(candidate, Vec::new()).await.is_ok());
 }
 
 #[tokio::test]
@@ -142,6 +142,6 @@ async fn unchecked_disputes_hold_up_neither_a_block_for_long_nor_a_refusal_that_
     mined.expect("the block waits for ever").unwrap().unwrap();
 
     dispute.body.inputs = vec![Default::default()];
-    let refusal = rig.admission.offer(Candidate::new(dispute).unwrap()).now_or_never();
+    let refusal = rig.admission.offer(Candidate::new(dispute).unwrap(), Vec::new()).now_or_never();
     assert!(matches!(refusal, Some(Ok(Err(OfferError::Invalid(Invalid::InputMissing))))));
 }

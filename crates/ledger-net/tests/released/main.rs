@@ -9,7 +9,7 @@ mod windows;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use headwater_format::{HeadView, Phase, UNBROKEN_RUN_BLOCKS, decode};
+use headwater_format::{Asset, HeadView, Phase, UNBROKEN_RUN_BLOCKS, decode};
 use headwater_ledger_net::*;
 use tempfile::TempDir;
 
@@ -91,5 +91,18 @@ async fn a_sync_that_an_old_ledger_displaced_stays_out_of_its_chain() {
         });
         let view = view.await;
         assert_eq!((view.tip.height, view.head.unwrap().certificate.number()), (height, 1));
+    }
+}
+
+#[tokio::test]
+async fn payments_that_an_old_ledger_forgot_with_no_record_stay_out_of_its_chain() {
+    let folder = TempDir::new().unwrap();
+    fs::copy(fixture("journal-b6a8f960"), folder.path().join("journal")).unwrap();
+    for height in [17, 18] {
+        let supply = with_ledger(&folder, async |url, admin| {
+            assert_eq!(admin.mine(1).await.unwrap().height, height);
+            LedgerClient::new(url, None).unwrap().supply(Asset::COIN).await.unwrap()
+        });
+        assert_eq!(supply.await.fees, 3, "of five transfers, two were forgotten");
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use headwater_format::limits::MIN_WINDOW_BLOCKS;
 use headwater_format::{
-    Asset, Body, Entry, EntryId, Hash, Operation, SecretKey, Transfer, ViewQuery, encode,
+    Asset, Body, Entry, EntryId, Hash, Operation, Output, PaymentMark, SecretKey, Transfer,
+    ViewQuery, encode,
 };
 use headwater_http::Token;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -196,4 +197,34 @@ async fn record_5eaf240() {
     let newest = Vec::from_iter(certificates.into_iter().map(|(_, newest)| newest));
     fs::write(fixture("certificates-5eaf240"), encode(&newest)).unwrap();
     fs::copy(folder.path().join("journal"), fixture("journal-5eaf240")).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs the released program, and replaces the fixture"]
+async fn record_b6a8f960() {
+    let folder = TempDir::new().unwrap();
+    let ledger = Released::start(&folder, testkit::key("payer", 0), config()).await;
+    let payer = testkit::address(&ledger.payer);
+    let mark = |number| PaymentMark(Hash([number; 32]));
+    let pay = |input, amounts: &[u64], number: Option<u8>| {
+        let mut outputs = Vec::from_iter(amounts.iter().map(|it| Output::new(*it, payer)));
+        outputs[0].reference = number.map_or_else(Vec::new, |it| mark(it).reference());
+        Body { fee: 1, ..Body::new(vec![input], outputs) }.sign([&ledger.payer])
+    };
+    let grants = [Entry::new(301, payer), Entry::new(100, payer)];
+    let grants = ledger.admin.faucet(&grants).await.unwrap();
+    let parent = pay(grants[0], &[100; 3], None);
+    ledger.client.offer(&parent).await.unwrap();
+    ledger.admin.mine(1).await.unwrap();
+    // A rollback strands three payments. Two name a tag that is used by then, and are forgotten.
+    ledger.admin.configure(ConfigChange { queue_tx: Some(9), ..<_>::default() }).await.unwrap();
+    for (number, former) in [(0, 3), (1, 9), (2, 3)] {
+        let payment = pay(EntryId::of_output(parent.id(), number.into()), &[99], Some(number));
+        let former = [(payer, mark(former).tag())];
+        ledger.client.offer_unless_tagged(&payment, &former).await.unwrap();
+    }
+    ledger.client.offer(&pay(grants[1], &[99], Some(3))).await.unwrap();
+    ledger.admin.roll_back(Rollback::new(1, Erased::Requeue)).await.unwrap();
+    ledger.admin.mine(15).await.unwrap();
+    fs::copy(folder.path().join("journal"), fixture("journal-b6a8f960")).unwrap();
 }

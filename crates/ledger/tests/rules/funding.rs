@@ -175,7 +175,8 @@ fn a_tag_is_used_once_until_its_deposit_is_refunded_for_good() {
         transfer
     };
     let check = |world: &World, transfer: &Transfer| {
-        world.ledger.check_tag(&Candidate::new(transfer.clone()).unwrap().verified_before(), &[])
+        let verified = Candidate::new(transfer.clone()).unwrap().verified_before();
+        world.ledger.check_tag(&verified, &world.ledger.tags_of(&verified, &[]), &[])
     };
     let [first, twin, other, plain, like_plain] =
         [Some(0), Some(0), Some(1), None, None].map(|tag| draft(&mut world, tag));

@@ -101,7 +101,8 @@ fn offer_checked(ledger: &mut Ledger, transfer: &Transfer) -> Result<(), OfferEr
         return Ok(());
     };
     let verified = unverified.verify()?;
-    ledger.check_tag(&verified, &ledger.old_blocks().possible_twins(&ledger.tags_of(&verified)))?;
+    let tags = ledger.tags_of(&verified, &[]);
+    ledger.check_tag(&verified, &tags, &ledger.old_blocks().possible_twins(&tags))?;
     ledger.admit(verified).map(drop)
 }
 
