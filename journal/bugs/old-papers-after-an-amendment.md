@@ -6,6 +6,6 @@
 
 **Fix.** A version 1 header takes the holds of any edition. `archive verify` asks only for the manifest of the archive's last snapshot. Storing only the one in force was the other option, but would not mend stores that 0.8.0 has written.
 
-**Cost.** None.
+**Cost.** It was thought to have none, but it let former keys [forge receipts](receipts-forged-by-former-keys.md).
 
-**Test.** `a_version_1_header_takes_the_holds_of_a_later_manifests_members`, `an_archive_verifies_without_a_manifest_that_never_came_into_force`.
+**Test.** `after_an_amendment_a_version_1_header_gets_a_receipt_that_verifies`, `an_archive_verifies_without_a_manifest_that_never_came_into_force`.

@@ -6,7 +6,14 @@ import { z } from "zod";
 import { signsHold } from "./beat.js";
 import { Descent, SignedHeader, verifyDescent } from "./descent.js";
 import { ensure } from "./errors.js";
-import { chainedHash, type Header, headerHash, isChanging, ShownHeader } from "./header.js";
+import {
+  accountsDigest,
+  chainedHash,
+  type Header,
+  headerHash,
+  isChanging,
+  ShownHeader,
+} from "./header.js";
 import { fromJson, Hex32, HoldSignature, toJson, U32, U64 } from "./json.js";
 import { merkleRoot, parent } from "./merkle.js";
 import {
@@ -120,7 +127,7 @@ export function verifySaved(
   ensurePresent(signers, manifest);
 }
 
-/** The manifest whose members say that the snapshot is saved. */
+/** Throws `Invalid` unless it is saved. Returns the last manifest that has signed for it. */
 function savers(
   { certificate, later = [], holds }: SavedHeader,
   own: ShownHeader,
@@ -137,7 +144,8 @@ function savers(
     isV1(certified)
       ? number >= certified.number
       : chain.some((place) => place.number === number && place.hash === hash);
-  if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return signers;
+  const last = typeof settled === "object" ? settled : undefined;
+  if (last?.head === certified.head && isCovered(last.number, headerHash(last))) return signers;
   if (typeof settled === "number" && isCovered(BigInt(settled))) return signers;
   ensure(holds.length > 0, "NeedsSettlement", "it has no holds: give the settled header");
   const areBy = ({ members }: Manifest) =>
@@ -149,9 +157,9 @@ function savers(
           : hashOf("hold", HOLD, [certified.head, number, header]);
       return covers && signsHold(signature, card.keys.head, certified.head, digest);
     });
-  // A version 1 header's receipt has the newest holds.
-  const held = isV1(certified) ? [manifest, ...(manifest.earlier ?? [])].find(areBy) : undefined;
-  if (held !== undefined) return held;
+  // Any edition's holds can show a version 1 header saved. But they match it only by number, so
+  // their signers have not vouched for what it says.
+  if (isV1(certified) && [manifest, ...(manifest.earlier ?? [])].some(areBy)) return signers;
   // The last snapshots of one manifest may be held by the members of the next.
   if (isChanging(certified) && next !== undefined && areBy(next)) return next;
   ensure(areBy(signers), "Holds", "not every member has a valid hold for that snapshot");
@@ -161,21 +169,23 @@ function savers(
 const isV1 = (header: ShownHeader): boolean => header.manifest === undefined;
 
 function placeOf(header: ShownHeader) {
-  return { head: header.head, number: header.number, hash: headerHash(header) };
+  const version = isV1(header) ? 1 : accountsDigest(header) === undefined ? 2 : 3;
+  return { head: header.head, number: header.number, hash: headerHash(header), version };
 }
 
 function follow(first: ShownHeader, links: HeaderLink[]) {
   let last = placeOf(first);
   const chain = [last];
   for (const link of links) {
-    const { head, hash: previous } = last;
+    const { head, hash: previous, version } = last;
     if (typeof link === "string") {
       const number = last.number + 1n;
       ensure(number < 2n ** 64n, "Links", NO_CHAIN);
-      last = { head, number, hash: chainedHash(head, number, previous, link) };
+      const hash = chainedHash(head, number, previous, link);
+      last = { head, number, hash, version: Math.max(version, 2) };
     } else {
-      ensure(link.previous === previous, "Links", NO_CHAIN);
       last = placeOf(link);
+      ensure(link.previous === previous && last.version >= version, "Links", NO_CHAIN);
     }
     chain.push(last);
   }

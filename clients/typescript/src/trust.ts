@@ -7,7 +7,15 @@ import { call } from "./calls.js";
 import { Invalid, Unproven } from "./errors.js";
 import type { Header } from "./header.js";
 import type { Nodes } from "./nodes.js";
-import { beginningOf, headId, Manifest, manifestHash, parseManifest, speaksFor } from "./proofs.js";
+import {
+  beginningOf,
+  headId,
+  includes,
+  Manifest,
+  manifestHash,
+  parseManifest,
+  speaksFor,
+} from "./proofs.js";
 
 export const OR_OWN = "ownMember: true if the member is your firm's own";
 
@@ -87,7 +95,7 @@ export class Trust {
     const editions = [...(shown.earlier ?? []), shown];
     for (const [at, edition] of editions.entries()) {
       const later = { ...edition, earlier: editions.slice(0, at) };
-      const isLater = at > (known.earlier?.length ?? 0) && headId(later) === headId(known);
+      const isLater = at > (known.earlier?.length ?? 0) && includes(later, known);
       // A stay that a rollback has erased bears all its signatures too.
       if (at > (known.earlier?.length ?? 0) && beginningOf(later)) break;
       const verdict = isLater && speaksFor(later, known) ? attempt(verify, later) : first;

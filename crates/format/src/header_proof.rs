@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,6 +39,15 @@ pub(crate) struct Place {
     pub head: HeadId,
     pub number: u64,
     pub hash: Hash,
+    /// For a digest, the lowest that it can have.
+    version: u8,
+}
+
+impl Place {
+    pub fn of(header: &Header) -> Self {
+        let Header { head, number, .. } = *header;
+        Self { head, number, hash: header.hash(), version: header.version_number() }
+    }
 }
 
 impl From<Place> for HeaderRef {
@@ -97,19 +107,26 @@ impl HeaderLink {
 
     /// None unless it follows `before`.
     pub(crate) fn place(&self, before: Option<Place>) -> Option<Place> {
-        let (head, number, previous, summary) = match self {
-            Self::Whole(header) => {
-                let Header { head, number, previous, .. } = **header;
-                let place = Place { head, number, hash: header.hash() };
-                return before.is_none_or(|it| it.hash == previous).then_some(place);
-            }
-            Self::Public(it) => (it.head, it.number, it.previous, it.summary.digest()),
+        let chained = |head, number, previous, summary, version| {
+            let hash = chained_hash(head, number, previous, summary);
+            (previous, Place { head, number, hash, version })
+        };
+        let (previous, place) = match self {
+            Self::Whole(header) => (header.previous, Place::of(header)),
+            Self::Public(it) => chained(
+                it.head,
+                it.number,
+                it.previous,
+                it.summary.digest(),
+                self.version_number()?,
+            ),
             Self::Digest(digest) => {
-                (before?.head, before?.number.checked_add(1)?, before?.hash, *digest)
+                let Place { head, number, hash, version } = before?;
+                chained(head, number.checked_add(1)?, hash, *digest, version.max(2))
             }
         };
-        let place = Place { head, number, hash: chained_hash(head, number, previous, summary) };
-        before.is_none_or(|it| it.hash == previous).then_some(place)
+        let rises = |it: Place| it.version <= place.version || mutant("versions-may-fall");
+        before.is_none_or(|it| it.hash == previous && rises(it)).then_some(place)
     }
 
     /// Its own manifest, if that is `newest` or an earlier one.

@@ -47,8 +47,7 @@ impl HeldRounds {
             if is_apart && !mutant("held-rounds-need-no-chain") {
                 return Err(BadReceipt::Links);
             }
-            let place = Place { head: header.head, number: header.number, hash: header.hash() };
-            last = Some((header, place));
+            last = Some((header, Place::of(header)));
         }
         let (header, place) = last.ok_or(BadReceipt::Links)?;
         // A stay keeps the members' keys, and its manifest is another.

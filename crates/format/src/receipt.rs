@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
 use crate::header_proof::{Ends, Place};
@@ -129,8 +130,12 @@ pub(crate) fn prove_saved(
     snapshots: &impl Snapshots,
 ) -> io::Result<Option<SavedProof>> {
     let Some(nearest) = first_certificate(snapshots, number)? else { return Ok(None) };
-    // Links to a far certificate would show many version 1 headers whole.
-    let far = match nearest.header.is_v1() {
+    // Links to a far certificate show many version 1 headers whole, so holds are better. But those
+    // of a later manifest would leave the receipt with no manifest under which it verifies.
+    let is_amended = |it: Header| it.edition() > 0 || it.changing().is_some();
+    let prefers_holds =
+        nearest.header.is_v1() && !snapshots.header(snapshots.saved())?.is_some_and(is_amended);
+    let far = match prefers_holds {
         true => None,
         false => first_certificate(snapshots, number + MAX_OPEN_ROUNDS)?,
     };
@@ -176,6 +181,7 @@ pub(crate) fn require_saved(
         true => number >= certified.number,
         false => is_on(&chain, number, hash),
     };
+    let settled = settled.filter(|last| last.head == certified.head);
     if settled.is_some_and(|last| is_covered(last.number, Some(last.hash()))) {
         return ends.number();
     }
@@ -189,10 +195,12 @@ pub(crate) fn require_saved(
     let next =
         Some(manifest.at(signers.edition() + 1)).filter(|_| header.is_changing() == Some(true));
     let all_cover = holds.iter().all(|hold| is_covered(hold.number, hold.header));
-    // A version 1 header's receipt has the newest holds, however many amendments have come since.
+    // Any edition's holds can show a version 1 header saved. But they match it only by number, so
+    // their signers have not vouched for what it says.
+    let holds_vouch = !header.is_v1() || mutant("holds-vouch-by-number");
     let later = manifest.editions().rev().filter(|_| header.is_v1());
     match later.chain(next).chain([signers]).find(|it| all_cover && are_by(it)) {
-        Some(holders) if holders.speaks_for(manifest) => Ok(own.number),
+        Some(holders) if holds_vouch && holders.speaks_for(manifest) => Ok(own.number),
         Some(_) => ends.number(),
         None if all_cover && next == Some(signers) => Err(BadReceipt::LaterManifest),
         None => Err(BadReceipt::Holds),
@@ -224,7 +232,7 @@ fn link_holds(
     holds: Vec<Hold>,
     snapshots: &impl Snapshots,
 ) -> io::Result<Option<(Vec<HeaderLink>, Vec<Hold>)>> {
-    let Header { head, number, .. } = *certified;
+    let number = certified.number;
     if holds.is_empty() {
         return Ok(None);
     }
@@ -233,7 +241,7 @@ fn link_holds(
     }
     let highest = holds.iter().map(|hold| hold.number).max().unwrap_or(0);
     let later = links_after(certified, highest, snapshots)?;
-    let chain = follow(Place { head, number, hash: certified.hash() }, &later).unwrap_or_default();
+    let chain = follow(Place::of(certified), &later).unwrap_or_default();
     Ok(holds.iter().all(|hold| is_on(&chain, hold.number, hold.header)).then_some((later, holds)))
 }
 

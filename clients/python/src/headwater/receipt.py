@@ -24,6 +24,8 @@ class _Place(NamedTuple):
     head: str
     number: int
     hash: str
+    version: int
+    """For a digest, the lowest that it can have."""
 
 
 class Hold(SparseModel):
@@ -81,7 +83,7 @@ class SavedHeader(SparseModel):
     def _savers(
         self, own: Header | PublicHeader, manifest: Manifest, settled: Header | int | None
     ) -> Manifest:
-        """The manifest whose members say that the snapshot is saved."""
+        """Raises `Invalid` unless it is saved. Returns the last manifest that has signed for it."""
         certified = self.certificate.header
         signers = manifest.since(certified)[0]
         # A certificate alone may be one that a liar hid from the other members. And every head
@@ -93,19 +95,21 @@ class SavedHeader(SparseModel):
         def is_covered(number: int, header: str | None) -> bool:
             return number >= certified.number if _is_v1(certified) else (number, header) in chain
 
-        if isinstance(settled, Header) and is_covered(settled.number, settled.hash):
+        last = settled if isinstance(settled, Header) else None
+        if last and last.head == certified.head and is_covered(last.number, last.hash):
             return signers
         if isinstance(settled, int) and is_covered(settled, None):
             return signers
         require(bool(self.holds), "NeedsSettlement", "it has no holds: give the settled header")
         # The last snapshots of one manifest may be held by the members of the next.
-        # A version 1 header's receipt has the newest holds.
+        # Any edition's holds can show a version 1 header saved.
         most = 2 if certified.changing else 1
         holders = manifest.since(certified)[: None if _is_v1(certified) else most]
         are_covered = all(is_covered(hold.number, hold.header) for hold in self.holds)
         held = [it for it in holders if are_covered and self._is_held_under(it)]
         require(bool(held), "Holds", "not every member has a valid hold for that snapshot")
-        return held[-1]
+        # Holds that match only by number do not vouch for what the header says.
+        return signers if _is_v1(certified) else held[-1]
 
     def _is_held_under(self, manifest: Manifest) -> bool:
         return len(self.holds) == len(manifest.members) and all(
@@ -155,14 +159,20 @@ def _is_v1(header: Header | PublicHeader) -> bool:
     return header.manifest is None
 
 
+def _place_of(header: Header | PublicHeader) -> _Place:
+    version = 1 + (header.manifest is not None) + (header.accounts is not None)
+    return _Place(header.head, header.number, header.hash, version)
+
+
 def _follow(first: Header | PublicHeader, links: Sequence[HeaderLink]) -> list[_Place]:
-    chain = [_Place(first.head, first.number, first.hash)]
+    chain = [_place_of(first)]
     for link in links:
-        head, number, previous = chain[-1]
+        head, number, previous, version = chain[-1]
         if isinstance(link, str):
             require(number + 1 < 2**64, "Links", _NO_CHAIN)
-            chain.append(_Place(head, number + 1, chained_hash(head, number + 1, previous, link)))
+            digest = chained_hash(head, number + 1, previous, link)
+            chain.append(_Place(head, number + 1, digest, max(version, 2)))
         else:
-            require(link.previous == previous, "Links", _NO_CHAIN)
-            chain.append(_Place(link.head, link.number, link.hash))
+            chain.append(_place_of(link))
+            require(link.previous == previous and chain[-1].version >= version, "Links", _NO_CHAIN)
     return chain

@@ -76,7 +76,7 @@ class Trust:
             # A stay that a rollback has erased bears all its signatures too.
             if later.begins:
                 break
-            if later.head_id == known.head_id and later.speaks_for(known):
+            if later.includes(known) and later.speaks_for(known):
                 with suppress(Invalid):
                     return verify(later)
         raise Invalid(

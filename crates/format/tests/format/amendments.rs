@@ -170,12 +170,45 @@ fn the_way_to_any_earlier_header_has_at_most_16_steps_for_each_level() {
 }
 
 #[test]
-fn a_version_1_header_takes_the_holds_of_a_later_manifests_members() {
+fn a_later_manifests_holds_do_not_vouch_for_a_version_1_header() {
     let mut header = header();
     set_applied(&mut header, vec![Hash(ID.0)], Hash::default());
     let snapshot = HeaderProof::new(&[], &certify(header));
     let holds = keys(1).map(|key| hold_v1(500, &key)).into();
     let receipt = Receipt { salt: None, snapshot, holds, ..receipt(0, 0) };
-    assert_eq!(receipt.verify(&amended(), None), Ok(7));
+    assert_eq!(receipt.verify(&amended(), None), Err(BadCertificate::FormerMembers.into()));
     assert_eq!(receipt.verify(&manifest(), None), Err(BadReceipt::Holds));
+}
+
+/// From snapshot 7 on. Each has a certificate.
+struct Certified(Vec<Header>);
+
+impl Snapshots for Certified {
+    fn saved(&self) -> u64 {
+        self.0.len() as u64 + 6
+    }
+
+    fn header(&self, number: u64) -> std::io::Result<Option<Header>> {
+        Ok(self.0.get(number as usize - 7).cloned())
+    }
+
+    fn certificate(&self, number: u64) -> std::io::Result<Option<std::sync::Arc<Certificate>>> {
+        Ok(self.header(number)?.map(|header| {
+            let signatures = keys(header.edition()).map(|key| header.signed_by(&key)).into();
+            Certificate { header, signatures, unpaid: unpaid() }.into()
+        }))
+    }
+}
+
+#[test]
+fn after_an_amendment_a_version_1_header_gets_a_receipt_that_verifies() {
+    let chain = chain_from(&header(), 200);
+    let holds = keys(1).map(|key| Hold::new(header().head, 207, chain[200].hash(), &key)).into();
+    let made = SnapshotReceipt::assemble(7, holds, &Certified(chain.clone()));
+    let mut receipt = made.unwrap().unwrap();
+    assert_eq!(receipt.verify(&manifest(), None), Ok(header().reference()));
+    assert_eq!(receipt.verify(&amended(), None), Err(BadCertificate::FormerMembers.into()));
+    let certified = receipt.snapshot.certificate.header.reference().unwrap().number;
+    receipt.snapshot.descent = Some(Box::new(descent(&chain, certified)));
+    assert_eq!(receipt.verify(&amended(), None), Ok(header().reference()));
 }
