@@ -20,6 +20,11 @@ use crate::credit::Credit;
 const TOKEN_THREADS: usize = 2;
 /// A token waits for a thread only while four others use all of theirs, and then for one turn.
 const ALL_THREADS: usize = 4 * TOKEN_THREADS;
+/// What a page of history may take before its size is known.
+pub const PAGE_BYTES: usize = 16 << 20;
+/// A page on each of its threads, and as much again as one for those that have been read.
+const TOKEN_PAGE_BYTES: usize = (TOKEN_THREADS + 1) * PAGE_BYTES;
+const ALL_PAGE_BYTES: usize = 4 * TOKEN_PAGE_BYTES;
 /// An eighth of the reads that a member lets wait.
 const TOKEN_QUESTIONS: u32 = 1024;
 /// A question that walks many entries or reads history counts as this many.
@@ -44,6 +49,8 @@ pub struct Budget {
     pub caller: Caller,
     pub credit: Credit,
     own_threads: Arc<Semaphore>,
+    page_turns: Arc<Semaphore>,
+    own_page_bytes: Arc<Semaphore>,
     common: Arc<Common>,
     /// Its unanswered transfers. Changed only under the lock of `common.open`.
     open: AtomicUsize,
@@ -56,8 +63,23 @@ pub struct Budget {
 
 struct Common {
     threads: Arc<Semaphore>,
+    page_bytes: Arc<Semaphore>,
     ledger_calls: Arc<Semaphore>,
     open: Mutex<OpenTransfers>,
+}
+
+/// Bytes for pages of history: of one token's, and of those that all share.
+pub struct Room([OwnedSemaphorePermit; 2]);
+
+impl Room {
+    /// Gives back all but `bytes`.
+    pub fn keep(&mut self, bytes: usize) {
+        self.0.iter_mut().for_each(|it| drop(it.split(it.num_permits().saturating_sub(bytes))));
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.0.iter_mut().zip(more.0).for_each(|(own, more)| own.merge(more));
+    }
 }
 
 #[derive(Default)]
@@ -69,9 +91,9 @@ struct OpenTransfers {
 
 impl Budgets {
     pub fn new() -> Self {
-        let [threads, ledger_calls] =
-            [ALL_THREADS, ALL_LEDGER_CALLS].map(|permits| Arc::new(Semaphore::new(permits)));
-        let common = Arc::new(Common { threads, ledger_calls, open: Mutex::default() });
+        let [threads, page_bytes, ledger_calls] = [ALL_THREADS, ALL_PAGE_BYTES, ALL_LEDGER_CALLS]
+            .map(|permits| Arc::new(Semaphore::new(permits)));
+        let common = Arc::new(Common { threads, page_bytes, ledger_calls, open: Mutex::default() });
         let strangers = Budget::new(Caller::default(), common);
         Self { by_token: Mutex::default(), strangers }
     }
@@ -92,14 +114,16 @@ impl Budget {
     fn new(caller: Caller, common: Arc<Common>) -> Arc<Self> {
         let [questions, lookups, saved_balances] =
             [(); 3].map(|()| Arc::new(Semaphore::new(TOKEN_QUESTIONS as usize)));
-        let [own_threads, statuses, own_ledger_calls] =
-            [TOKEN_THREADS, TOKEN_STATUSES, TOKEN_LEDGER_CALLS]
+        let [own_threads, page_turns, own_page_bytes, statuses, own_ledger_calls] =
+            [TOKEN_THREADS, TOKEN_THREADS, TOKEN_PAGE_BYTES, TOKEN_STATUSES, TOKEN_LEDGER_CALLS]
                 .map(|permits| Arc::new(Semaphore::new(permits)));
         let (credit, open) = (Credit::new(), AtomicUsize::new(0));
         Arc::new(Self {
             caller,
             credit,
             own_threads,
+            page_turns,
+            own_page_bytes,
             common,
             open,
             questions,
@@ -136,7 +160,17 @@ impl Budget {
         (take(&self.own_threads, 1).await, take(&self.common.threads, 1).await)
     }
 
-    /// A turn to call the ledger, in the same way.
+    /// Comes before a page's room, so that none lies idle behind readers that rest on their threads.
+    pub async fn page_turn(&self) -> OwnedSemaphorePermit {
+        take(&self.page_turns, 1).await
+    }
+
+    pub async fn room(&self, bytes: usize) -> Room {
+        let bytes = bytes.min(PAGE_BYTES) as u32;
+        Room([take(&self.own_page_bytes, bytes).await, take(&self.common.page_bytes, bytes).await])
+    }
+
+    /// A turn to call the ledger: one of this token's, and one of those that all share.
     pub async fn ledger_call(&self) -> (OwnedSemaphorePermit, OwnedSemaphorePermit) {
         (take(&self.own_ledger_calls, 1).await, take(&self.common.ledger_calls, 1).await)
     }

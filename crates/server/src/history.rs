@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::app::App;
+use crate::pages::{Held, decoded_bytes};
 use crate::problem::{Problem, Result};
 
 /// A reply stops growing at this many ids.
@@ -57,8 +58,13 @@ impl App {
         best.map_or(kept, |best| Ok(Some(best)))
     }
 
-    pub async fn certificates(&self, after: u64, saved: u64, limit: usize) -> Result<Snapshots> {
-        self.read_history(move |db| {
+    pub async fn certificates(
+        &self,
+        after: u64,
+        saved: u64,
+        limit: usize,
+    ) -> Result<Held<Snapshots>> {
+        let read = move |db: &Database| {
             let (mut certificates, mut next) = (Vec::new(), after);
             let wanted = numbers(after, saved).take(limit);
             for read in until_hole(wanted, |number| db.saved_certificate(number)) {
@@ -66,12 +72,12 @@ impl App {
                 next += 1;
             }
             Ok(Snapshots { certificates, next })
-        })
-        .await
+        };
+        self.read_page(read, |it| decoded_bytes(&it.certificates)).await
     }
 
-    pub async fn history(&self, after: u64, saved: u64, limit: usize) -> Result<History> {
-        self.read_history(move |db| {
+    pub async fn history(&self, after: u64, saved: u64, limit: usize) -> Result<Held<History>> {
+        let read = move |db: &Database| {
             let (mut rounds, mut ids) = (Vec::new(), 0);
             let read = |number| {
                 let certificate = db.saved_certificate(number)?;
@@ -87,10 +93,11 @@ impl App {
                 }
             }
             Ok(History { next: after + rounds.len() as u64, rounds })
-        })
-        .await
+        };
+        self.read_page(read, decoded_bytes).await
     }
 
+    /// For a small answer. One that can be large needs [`Self::read_page`].
     pub async fn read_history<T: Send + 'static>(
         &self,
         read: impl Fn(&Database) -> std::result::Result<T, HistoryError> + Send + Sync + Clone + 'static,
@@ -112,11 +119,11 @@ impl App {
     pub async fn json_or_binary<T: Serialize + BorshSerialize + Send + 'static>(
         &self,
         headers: &HeaderMap,
-        reply: T,
+        reply: Held<T>,
     ) -> Result<Response> {
         let is_binary = headers.get(header::ACCEPT).is_some_and(|kind| kind == BINARY);
-        self.off_thread(move || {
-            Ok(if is_binary { encode(&reply).into_response() } else { Json(reply).into_response() })
+        self.write_page(reply, move |reply| {
+            if is_binary { encode(&reply).into_response() } else { Json(reply).into_response() }
         })
         .await
     }
@@ -150,7 +157,7 @@ fn until_hole<T>(
     reads.take_while(|(index, read)| *index == 0 || read.is_ok()).map(|(_, read)| read)
 }
 
-fn lack(error: HistoryError) -> Problem {
+pub fn lack(error: HistoryError) -> Problem {
     match error {
         HistoryError::NotHereYet => Problem::new(ErrorCode::NotHereYet, error.to_string()),
         HistoryError::Gone { first, time_ms } => ApiError::pruned(first, time_ms).into(),

@@ -15,6 +15,7 @@ mod last_hour;
 mod limited;
 mod metrics;
 mod pace;
+mod pages;
 mod routes;
 mod saved_balance;
 mod stream;

@@ -263,7 +263,7 @@ async fn send_snapshots(app: &App, follow: Follow, frames: &mpsc::Sender<Message
             let certificate = app.find_certificate(newest).await?;
             Snapshots { certificates: certificate.into_iter().collect(), next: newest }
         } else {
-            app.certificates(first_unsent.saturating_sub(1), newest, FRAME_SNAPSHOTS).await?
+            app.certificates(first_unsent.saturating_sub(1), newest, FRAME_SNAPSHOTS).await?.page
         };
         let is_stuck = next < first_unsent;
         first_unsent = next + 1;

@@ -4,6 +4,7 @@ mod accounts;
 mod addresses;
 mod answers;
 mod books;
+mod crowds;
 mod offline;
 pub mod openapi;
 mod paying;

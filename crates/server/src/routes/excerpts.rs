@@ -45,5 +45,5 @@ async fn excerpts(
         )));
     }
     let at = saved_through(&app, snapshots[snapshots.len() - 1]).await?;
-    app.read_history(move |db| db.excerpts(&snapshots, at)).await
+    Ok(app.read_page(move |db| db.excerpts(&snapshots, at), Vec::len).await?.page)
 }

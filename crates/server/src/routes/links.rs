@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use axum::{Extension, extract::State, response::Response, routing::get};
 use headwater_api::{ErrorCode, Links, LinksQuery, MAX_LINKS};
 use headwater_format::{Address, EntryId, TransferId};
-use headwater_store::{Bookmark, Horizon, LinkPage};
+use headwater_store::{Bookmark, Database, Horizon, LinkPage};
 use tokio::time::{Instant, timeout};
 
 use crate::access::Grant;
@@ -14,6 +14,7 @@ use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Query};
 use crate::history::BARRIER_TIMEOUT;
+use crate::pages::{Held, decoded_bytes};
 use crate::problem::{Problem, Result};
 
 pub fn routes() -> Routes {
@@ -44,7 +45,7 @@ async fn links(
     app.json_or_binary(&headers, page).await
 }
 
-async fn page(app: &App, book: Address, query: LinksQuery) -> Result<Links> {
+async fn page(app: &App, book: Address, query: LinksQuery) -> Result<Held<Links>> {
     let limit = query.limit.unwrap_or(MAX_LINKS);
     if !(1..=MAX_LINKS).contains(&limit) {
         return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_LINKS}")));
@@ -62,12 +63,15 @@ async fn page(app: &App, book: Address, query: LinksQuery) -> Result<Links> {
         if from.is_none() {
             from = locate(app, book, query.after.unwrap_or_default(), current, at).await?;
         }
-        let LinkPage { links, mut next } = match from {
-            Some(from) => app.read_history(move |db| db.links(book, from, limit, at)).await?,
-            None => LinkPage { links: Vec::new(), next: at.saved + 1 },
+        let read = move |db: &Database| match from {
+            Some(from) => db.links(book, from, limit, at),
+            None => Ok(LinkPage { links: Vec::new(), next: at.saved + 1 }),
         };
-        if !links.is_empty() || left().is_zero() || app.is_stopping() {
-            return Ok(Links { links, caught_up: current.is_some() && next > at.saved });
+        let found = app.read_page(read, |it| it.links.iter().map(decoded_bytes).sum()).await?;
+        let mut next = found.next;
+        if !found.links.is_empty() || left().is_zero() || app.is_stopping() {
+            let caught_up = current.is_some() && next > at.saved;
+            return Ok(found.map(|it| Links { links: it.links, caught_up }));
         }
         if next > at.saved {
             // A link that is yet to be located may turn up in history at any time.

@@ -6,11 +6,13 @@ use std::{ops::Range, time::Duration};
 
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{MAX_LIMIT, MAX_NAMED_ORIGINS, Origins, OriginsQuery};
-use headwater_format::{Address, Body, DepositId, EntryId, TransferId, encode};
-use headwater_store::{Cursor, Horizon, Movement, MovementKind, Party};
+use headwater_format::limits::MAX_TRANSFER_BYTES;
+use headwater_format::{Address, DepositId, EntryId, TransferId, encode};
+use headwater_store::{Cursor, Database, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, timeout_at};
 
 use super::funding::in_turn;
+use super::payments::bytes_of;
 use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::extract::Query;
@@ -46,7 +48,7 @@ async fn origins(
         }
     }
     let before = (end > 1 && !search.wanted.is_empty()).then_some(end);
-    Ok(Json(Origins { bodies: search.bodies(&app).await?.iter().map(encode).collect(), before }))
+    Ok(Json(Origins { bodies: search.bodies(&app).await?, before }))
 }
 
 #[derive(Default)]
@@ -63,8 +65,8 @@ impl Search {
         let at = Horizon { saved: snapshots.end - 1, settled: false };
         let (party, mut from) = (Party::Address(address), Cursor::start_of(snapshots.start));
         while from.snapshot < snapshots.end && !self.wanted.is_empty() {
-            match app.read_history(move |db| db.turn_of_payments(party, from, MAX_LIMIT, at)).await
-            {
+            let read = move |db: &Database| db.turn_of_payments(party, from, MAX_LIMIT, at);
+            match app.read_page(read, bytes_of).await {
                 Ok(page) => {
                     page.movements.iter().for_each(|it| self.note(it));
                     from = page.next;
@@ -93,22 +95,26 @@ impl Search {
     }
 
     /// Leaves out deposits while the main ledger is away, so that a payer goes on to its other entries.
-    async fn bodies(self, app: &App) -> Result<Vec<Body>> {
+    async fn bodies(self, app: &App) -> Result<Vec<Vec<u8>>> {
+        let count = self.deposits.len() + self.transfers.values().map(BTreeSet::len).sum::<usize>();
+        let mut room = app.budgets.of_caller().room(count * MAX_TRANSFER_BYTES).await;
         let mut bodies = Vec::new();
         for (snapshot, ids) in self.transfers {
             let makers = app.read_history(move |db| {
                 let all = db.applied_round(snapshot)?.transfers.into_iter();
-                Ok(Vec::from_iter(
-                    all.map(|it| it.transfer.body).filter(|it| ids.contains(&it.id())),
-                ))
+                let makers = all.map(|it| it.transfer.body).filter(|it| ids.contains(&it.id()));
+                Ok(Vec::from_iter(makers.map(|it| encode(&it))))
             });
             bodies.extend(makers.await?);
         }
+        room.keep(
+            bodies.iter().map(Vec::len).sum::<usize>() + self.deposits.len() * MAX_TRANSFER_BYTES,
+        );
         let deadline = Instant::now() + LEDGER_PATIENCE;
         for id in self.deposits {
             let asking = in_turn(app, app.backend.ledger.included(id));
             let Ok(Ok(deposit)) = timeout_at(deadline, asking).await else { break };
-            bodies.extend(deposit.map(|it| it.body));
+            bodies.extend(deposit.map(|it| encode(&it.body)));
         }
         Ok(bodies)
     }

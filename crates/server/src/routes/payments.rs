@@ -7,9 +7,12 @@ use std::{sync::Arc, time::Duration};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{ApiError, ErrorCode, FROM_NOW, HeadMark, Payments, PaymentsQuery};
-use headwater_format::{Asset, Manifest};
-use headwater_store::{self as store, Cursor, Horizon, Lens, Party, hide_sub_accounts, payment};
-use tokio::time::{Instant, timeout};
+use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::{Asset, Manifest, Output};
+use headwater_store::{
+    self as store, Cursor, Database, Horizon, Lens, Movement, Party, hide_sub_accounts, payment,
+};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::places::{Count, Place};
 use crate::access::Grant;
@@ -18,6 +21,7 @@ use crate::app::{App, Routes, Shared};
 use crate::assets::InAsset;
 use crate::extract::{self, Path};
 use crate::history::BARRIER_TIMEOUT;
+use crate::pages::Held;
 use crate::problem::{Problem, Result};
 
 /// A page stops growing once its items list this many addresses, inputs and outputs.
@@ -25,6 +29,9 @@ const MAX_PAGE_PARTS: usize = 10_000;
 /// Or once it has taken this long.
 const PAGE_TIME: Duration = Duration::from_millis(500);
 const NEAR_ROUNDS: u64 = 8;
+/// In memory. A movement may also have a reference and an offer, and the largest part is an output.
+const MOVEMENT_BYTES: usize = 2 * size_of::<Movement>();
+const PART_BYTES: usize = size_of::<Output>() + MAX_REFERENCE_BYTES;
 
 pub fn routes() -> Routes {
     let of_address = async |State(app): Shared,
@@ -104,11 +111,13 @@ async fn feed(
             found.caught_up &= barrier.is_passed();
             let manifest = app.backend.manifest();
             return app
-                .off_thread(move || Ok(Json(page(found, &manifest, place)).into_response()))
+                .write_page(found, move |it| Json(page(it, &manifest, place)).into_response())
                 .await;
         }
-        from = place(found.next);
-        if found.caught_up {
+        let (next, caught_up) = (found.next, found.caught_up);
+        drop(found);
+        from = place(next);
+        if caught_up {
             let topics = app.backend.db.topics_of_party(party);
             let next = app.wait_for_more(topics, from.cursor.snapshot, left).await;
             from.cursor = from.cursor.max(Cursor::start_of(next));
@@ -152,39 +161,78 @@ async fn read_page(
     (from, counts): (Place, bool),
     limit: usize,
     barrier: &mut Barrier,
-) -> Result<(store::Payments, Horizon)> {
-    let read = |from: Place, limit, at| {
-        app.read_history(move |db| match counts {
-            true => from.counted_page(db, party, limit, at),
-            false => db.turn_of_payments(party, from.cursor, limit, at).map(Some),
-        })
+) -> Result<(Held<store::Payments>, Horizon)> {
+    let read = async |from: Place, limit, at| {
+        let read = move |db: &Database| {
+            let page = match counts {
+                true => from.counted_page(db, party, limit, at)?,
+                false => Some(db.turn_of_payments(party, from.cursor, limit, at)?),
+            };
+            Ok(page.map(fitting))
+        };
+        let Held { page, room } = app.read_page(read, |it| it.as_ref().map_or(0, bytes_of)).await?;
+        let page = page.ok_or_else(|| Problem::bad_request("this feed never gave that cursor"))?;
+        Result::Ok(Held { page, room })
     };
     // A reader at the end would read in vain before the barrier.
     if from.cursor.snapshot.saturating_add(NEAR_ROUNDS) > app.saved() {
         barrier.pass(app, party).await;
     }
-    let unknown = || Problem::bad_request("this feed never gave that cursor");
     let (mut deadline, mut at) = (Instant::now() + PAGE_TIME, barrier.horizon(app));
-    let mut page = read(from, limit, at).await?.ok_or_else(unknown)?;
-    let parts =
-        |page: &store::Payments| page.movements.iter().map(|it| it.kind.listed()).sum::<usize>();
+    let mut page = read(from, limit, at).await?;
     loop {
         if page.caught_up && barrier.pass(app, party).await {
             let read_through = std::mem::replace(&mut at, barrier.horizon(app)).saved;
             (page.caught_up, deadline) = (at.saved <= read_through, Instant::now() + PAGE_TIME);
         }
-        let is_full = page.movements.len() >= limit || parts(&page) >= MAX_PAGE_PARTS;
-        if page.caught_up || is_full || Instant::now() >= deadline {
+        let has_all = page.movements.len() >= limit || is_full(&page);
+        if page.caught_up || has_all || Instant::now() >= deadline {
             return Ok((page, at));
         }
         let from = Place { cursor: page.next, count: counts.then(|| Count::of(party)), ..from };
-        // The next page meets any hole again, and reports it.
-        let Ok(Some(more)) = read(from, limit - page.movements.len(), at).await else {
-            return Ok((page, at));
+        let reading = read(from, limit - page.movements.len(), at);
+        let more = match page.movements.is_empty() {
+            true => Ok(reading.await),
+            false => timeout_at(deadline + PAGE_TIME, reading).await,
         };
+        // The next page meets any hole again, and reports it.
+        let Ok(Ok(Held { page: more, room })) = more else { return Ok((page, at)) };
+        page.room.add(room);
         page.movements.extend(more.movements);
         (page.next, page.caught_up) = (more.next, more.caught_up);
     }
+}
+
+fn parts(movement: &Movement) -> usize {
+    movement.kind.listed().max(1)
+}
+
+fn is_full(page: &store::Payments) -> bool {
+    page.movements.iter().map(parts).sum::<usize>() >= MAX_PAGE_PARTS
+}
+
+pub(super) fn bytes_of(page: &store::Payments) -> usize {
+    let listed: usize = page.movements.iter().map(|it| it.kind.listed()).sum();
+    page.movements.capacity() * MOVEMENT_BYTES + listed * PART_BYTES
+}
+
+/// Up to the item that fills a page.
+fn fitting(mut found: store::Payments) -> store::Payments {
+    let mut sum = 0;
+    let fitting = found.movements.iter().take_while(|movement| {
+        let has_room = sum < MAX_PAGE_PARTS;
+        sum += parts(movement);
+        has_room
+    });
+    cut(fitting.count(), &mut found);
+    found
+}
+
+fn cut(count: usize, found: &mut store::Payments) {
+    if let Some(left_out) = found.movements.split_off(count).first() {
+        (found.next, found.caught_up) = (left_out.cursor, false);
+    }
+    found.movements.shrink_to_fit();
 }
 
 fn page(
@@ -192,14 +240,12 @@ fn page(
     manifest: &Manifest,
     place: impl Fn(Cursor) -> Place,
 ) -> Payments {
-    let mut parts = 0;
+    let mut sum = 0;
     let fitting = found.movements.iter().take_while(|movement| {
-        parts += movement.kind.listed().max(1);
-        parts <= MAX_PAGE_PARTS
+        sum += parts(movement);
+        sum <= MAX_PAGE_PARTS
     });
-    if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
-        (found.next, found.caught_up) = (left_out.cursor, false);
-    }
+    cut(fitting.count(), &mut found);
     let written = |cursor| place(cursor).to_string();
     let payments = found.movements.into_iter().map(|it| payment(it, manifest, written)).collect();
     let next = place(found.next).to_string();

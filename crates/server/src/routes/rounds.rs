@@ -3,7 +3,7 @@
 use axum::{extract::State, routing::get};
 use headwater_api::SnapshotsQuery;
 use headwater_format::encode;
-use headwater_store::{HistoryError, MOST_UNCERTIFIED};
+use headwater_store::{Database, HistoryError, MOST_UNCERTIFIED};
 
 use super::snapshots::await_range;
 use crate::app::{Routes, Shared};
@@ -23,7 +23,7 @@ pub fn routes() -> Routes {
 async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result<Vec<u8>> {
     let limit = extract::limit(query.limit)?;
     let (after, saved) = await_range(&app, query).await?;
-    app.read_history(move |db| {
+    let read = move |db: &Database| {
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
         for number in numbers(after, saved) {
             // Without a certificate there is nothing to give yet, so a hole is then an error.
@@ -47,6 +47,6 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
         }
         rounds.insert(0, encode(&(certified as u32)));
         Ok(rounds[..=certified].concat())
-    })
-    .await
+    };
+    Ok(app.read_page(read, Vec::len).await?.page)
 }

@@ -73,7 +73,7 @@ async fn list(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result
     let limit = extract::limit(query.limit)?;
     let (after, saved) = await_range(&app, query).await?;
     let snapshots = app.certificates(after, saved, limit).await?;
-    app.off_thread(move || Ok(Json(snapshots).into_response())).await
+    app.write_page(snapshots, |it| Json(it).into_response()).await
 }
 
 async fn history(
