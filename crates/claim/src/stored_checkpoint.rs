@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{cmp::Reverse, fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_format::{CheckpointRef, Manifest};
 use headwater_state::State;
 use headwater_store::{
@@ -44,5 +44,7 @@ fn restore(folder: &Path, manifest: &Manifest, number: u64) -> Result<Stored> {
         let piece = Some(read(Some(index))?).filter(|piece| piece_hash(piece) == hash);
         piece.ok_or_else(|| io::Error::other(format!("piece {index} is damaged")))
     });
-    Ok(Stored { name, state: State::restore(manifest, rand::random(), pieces)? })
+    let state = State::restore(manifest, rand::random(), pieces)?;
+    ensure!(state.header().number == number, "it is a copy of another checkpoint");
+    Ok(Stored { name, state })
 }

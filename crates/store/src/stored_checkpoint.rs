@@ -5,6 +5,7 @@ use std::fmt;
 use headwater_format::{Hash, decode, encode};
 
 use crate::checkpoint_digest;
+use crate::history::ROUND_LIMIT;
 
 /// Beside a member's parts.
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints";
@@ -21,7 +22,8 @@ impl CheckpointObject {
     pub fn parse(name: &str) -> Option<Self> {
         let (number, rest) = name.split_once('.')?;
         let piece = rest.strip_prefix("piece-").and_then(|index| index.parse().ok());
-        Some(Self { number: number.parse().ok()?, piece }).filter(|it| it.to_string() == name)
+        let number = number.parse().ok().filter(|it| *it < ROUND_LIMIT)?;
+        Some(Self { number, piece }).filter(|it| it.to_string() == name)
     }
 }
 

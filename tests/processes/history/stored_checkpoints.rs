@@ -66,6 +66,37 @@ async fn a_stored_checkpoint_that_is_damaged_or_lost_is_stored_again() {
     }
 }
 
+#[tokio::test]
+async fn a_copy_of_a_checkpoint_under_another_number_takes_no_true_ones_place() {
+    let mut pair = Pair::start(|folder| store_in(folder) + "keep_days = 1e-8\n").await;
+    with_first_part_expired(&mut pair).await;
+    let stored = stored_folder(&pair.net);
+    let folder = stored.join("checkpoints");
+    let numbers = || {
+        let number = |path: PathBuf| name(&path).split_once('.').unwrap().0.parse().unwrap();
+        Vec::<u64>::from_iter(files_in(&folder, ".list").into_iter().map(number))
+    };
+    // One is of a round that is yet to come, and one of a round that the node has.
+    let saved = pair.net.client(member(0)).unwrap().status().await.unwrap().member.saved;
+    pair.net.member(member(0)).kill();
+    let (true_one, strays) = (numbers().into_iter().max().unwrap(), [saved, 900_000, u64::MAX]);
+    let strays = Vec::from_iter(strays.into_iter().filter(|it| *it > true_one));
+    for path in files_in(&folder, "") {
+        if let Some(end) = name(&path).strip_prefix(&format!("{true_one:012}.")) {
+            let copy = |number| fs::copy(&path, folder.join(format!("{number:012}.{end}")));
+            strays.iter().try_for_each(|it| copy(it).map(drop)).unwrap();
+        }
+    }
+    pair.restart();
+    pair.net.wait_until_all_saving().await.unwrap();
+    let is_past_it = || {
+        let first_round = |path: &PathBuf| name(path)[..12].parse::<u64>().unwrap();
+        files_in(&stored, ".part").iter().all(|it| first_round(it) > saved + 1)
+            && numbers().iter().any(|it| *it > saved && !strays.contains(it))
+    };
+    pair.trade_until(|_| is_past_it()).await;
+}
+
 /// A move reads the final state, and `claim --all` in an open head the newest.
 #[tokio::test]
 async fn a_store_with_a_limit_on_age_gives_the_whole_state_and_cannot_forge_it() {

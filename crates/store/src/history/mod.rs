@@ -44,7 +44,7 @@ use headwater_format::HeadId;
 use parking_lot::Mutex;
 
 pub use balances::Balances;
-pub(crate) use block::{Outline, Place};
+pub(crate) use block::{Outline, Place, ROUND_LIMIT};
 pub use check::{FalseRound, check_excerpts, check_rounds, is_as_recorded};
 pub use fill::{Filled, Trust};
 pub(crate) use holdings::with;

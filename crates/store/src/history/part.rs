@@ -17,6 +17,8 @@ const LENGTH_BYTES: usize = 4;
 const MAX_TABLE_BYTES: usize = 1 << 20;
 /// Unpacked. No writer puts this much into one part.
 const MAX_PART_BYTES: usize = 160 << 20;
+/// As it is stored. Packing adds little to what it cannot shrink.
+const MAX_PACKED_BYTES: u64 = (MAX_PART_BYTES + MAX_PART_BYTES / 16 + MAX_TABLE_BYTES) as u64;
 const PART_SUFFIX: &str = ".part";
 /// A part's table alone, which says that the object store has the part.
 pub const STORED_SUFFIX: &str = ".stored";
@@ -46,7 +48,8 @@ impl PartName {
         let [first, last, first_ms, bytes] = numbers?.try_into().ok()?;
         let digest = u64::from_str_radix(digest, 16).ok()?;
         let part = Self { first, last, first_ms, bytes, digest };
-        let is_sound = 0 < first && first <= last && last < ROUND_LIMIT && bytes <= u32::MAX.into();
+        let is_sound =
+            0 < first && first <= last && last < ROUND_LIMIT && bytes <= MAX_PACKED_BYTES;
         (is_sound && part.with(suffix) == name).then_some(part)
     }
 
@@ -318,4 +321,12 @@ pub fn decode_part(bytes: &[u8]) -> io::Result<(PartName, Vec<AppliedRound>)> {
     let first = &rounds[0].header;
     let numbers = first.number..first.number + rounds.len() as u64;
     Ok((table.finish(numbers, first.highest_time_ms()).1, rounds))
+}
+
+#[test]
+fn no_name_makes_a_reader_expect_more_than_a_part_can_have() {
+    let is_part = |bytes: u64| {
+        PartName::parse(&format!("{0:012}-{0:012}-0-{bytes}-{1:016}.part", 1, 0)).is_some()
+    };
+    assert_eq!([MAX_PART_BYTES as u64, 256 << 20].map(is_part), [true, false]);
 }

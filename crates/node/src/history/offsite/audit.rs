@@ -243,6 +243,7 @@ impl Offsite {
         let whole: BTreeSet<_> = whole.into_iter().map(|it| it.part).collect();
         let mut findings = self.findings.borrow_mut();
         findings.suspects.extend(stored.into_iter().filter(|it| !whole.contains(it)));
+        findings.needless.damaged.retain(|it| !whole.contains(it));
         findings.damaged.extend(cut.into_iter().map(|it| it.part));
     }
 

@@ -28,6 +28,7 @@ const REFUSALS_BEFORE_SAMPLING: usize = 10;
 pub struct Needless {
     pub parts_before: u64,
     pub checkpoints_before: u64,
+    /// Until the name is in use again.
     pub damaged: BTreeSet<PartName>,
     /// None until an audit has shown this disk's volumes to be in the store.
     pub audited_at: Option<Instant>,

@@ -145,6 +145,7 @@ impl Offsite {
         let Some(bytes) = self.on_disk(move |db| db.local_part(part)).await? else {
             return Ok(());
         };
+        self.findings.borrow_mut().needless.damaged.remove(&part);
         self.bucket.put_part(part, bytes).await.with_context(|| part.to_string())?;
         ensure!(self.read_back(part).await?, "it does not give back {part} as it was given");
         Ok(())

@@ -12,8 +12,8 @@ use super::Offsite;
 use crate::history::bucket::FOLDER_ROUNDS;
 
 /// For the download of a header that a part is checked against.
-const HEADER_WAIT: Duration = Duration::from_millis(200);
-const HEADER_TRIES: usize = 25;
+pub const HEADER_WAIT: Duration = Duration::from_millis(200);
+pub const HEADER_TRIES: usize = 25;
 /// A store may be mounted, or be given an object, late. So a listing lasts only this long, or as
 /// many times longer than it took.
 const LISTING_LIFE: Duration = Duration::from_secs(10);
