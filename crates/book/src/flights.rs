@@ -2,7 +2,7 @@
 //!
 //! Only the first is ever judged. A refusal of a later one may be a mere consequence.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -95,6 +95,9 @@ pub struct Flights {
     first: u64,
     resends: u64,
     sent: usize,
+    /// The tags of those that were dropped or sent again before the member had said a word of them.
+    /// It reads them before anything new, so they take room in the window.
+    stale: HashSet<u64>,
     pub window: Window,
     /// The numbers of those that have gone ahead of a backlog. They need no room in the window.
     ahead: VecDeque<u64>,
@@ -116,12 +119,32 @@ impl Flights {
     }
 
     pub fn room(&self) -> usize {
-        self.window.size().saturating_sub(self.open.len())
+        self.window.size().saturating_sub(self.open.len() + self.stale.len())
+    }
+
+    pub fn stale(&self) -> usize {
+        self.stale.len()
+    }
+
+    pub fn forget_stale(&mut self) {
+        self.stale = HashSet::new();
+    }
+
+    fn note_stale(&mut self) {
+        if !mutant("wallet-forgets-what-it-drops") {
+            let silent = (0..self.sent).filter(|at| self.open[*at].answer.is_none());
+            self.stale.extend(Vec::from_iter(silent.map(|at| self.tag(at))));
+        }
+    }
+
+    fn tag(&self, at: usize) -> u64 {
+        self.resends << NUMBER_BITS | (self.first + at as u64)
     }
 
     /// Those that go ahead leave the backlog half of the window.
     pub fn has_room_ahead(&self) -> bool {
-        2 * self.ahead.len() < self.window.size() || mutant("wallet-starves-a-backlog")
+        2 * self.ahead.len() + self.stale.len() < self.window.size()
+            || mutant("wallet-starves-a-backlog")
     }
 
     pub fn next_number(&self) -> u64 {
@@ -190,7 +213,9 @@ impl Flights {
         self.open.push_back(flight);
     }
 
-    pub fn answer(&mut self, tag: u64, answer: Answer) {
+    /// Returns whether the member has got further with the stale ones.
+    pub fn answer(&mut self, tag: u64, answer: Answer) -> bool {
+        let was_stale = !self.stale.is_empty() && self.stale.remove(&tag);
         let is_saved = |answer| matches!(answer, Some(Answer::Saved { .. }));
         let at = (tag % (1 << NUMBER_BITS)).checked_sub(self.first);
         if let Some(flight) = at.and_then(|at| self.open.get_mut(at as usize))
@@ -198,7 +223,12 @@ impl Flights {
             && (is_saved(Some(answer)) || tag >> NUMBER_BITS == self.resends)
         {
             flight.answer = Some(answer);
+            // The member has read past them.
+            if tag >> NUMBER_BITS == self.resends && !self.stale.is_empty() {
+                self.forget_stale();
+            }
         }
+        was_stale
     }
 
     /// The first one is saved.
@@ -217,6 +247,7 @@ impl Flights {
     }
 
     pub fn send_all_again(&mut self) {
+        self.note_stale();
         (self.resends, self.sent) = ((self.resends + 1) % (1 << 12), 0);
         for flight in &mut self.open {
             flight.answer = flight.answer.filter(|it| matches!(it, Answer::Saved { .. }));
@@ -224,13 +255,12 @@ impl Flights {
     }
 
     pub fn take_due(&mut self) -> Vec<Unsigned> {
-        let due =
-            self.sent..self.sent.max(self.open.len().min(self.window.size() + self.ahead.len()));
+        let most = (self.window.size() + self.ahead.len()).saturating_sub(self.stale.len());
+        let due = self.sent..self.sent.max(self.open.len().min(most));
         self.sent = due.end;
         let unsigned = |at: usize| {
             let Flight { id, encoded, keys, .. } = &self.open[at];
-            let tag = self.resends << NUMBER_BITS | (self.first + at as u64);
-            Unsigned { tag, id: *id, encoded: encoded.clone(), keys: keys.clone() }
+            Unsigned { tag: self.tag(at), id: *id, encoded: encoded.clone(), keys: keys.clone() }
         };
         due.map(unsigned).collect()
     }
@@ -248,6 +278,7 @@ impl Flights {
     }
 
     pub fn drop_all(&mut self) -> VecDeque<Flight> {
+        self.note_stale();
         self.first += self.open.len() as u64;
         (self.sent, self.tip, self.withdrawals, self.ahead) = Default::default();
         std::mem::take(&mut self.open)

@@ -369,6 +369,9 @@ pub enum Notice {
     /// The member saves nothing that rests on another's word, so one of them lies. The shell
     /// should leave it, which gives the other a turn to bear its word out.
     DisputedListing,
+    /// The member has many transfers to read that have been dropped or sent again. The shell should
+    /// connect to it anew, so that the next ones do not wait behind those.
+    Clogged,
     /// An older release's journal had this, and history shows otherwise.
     Corrected(Box<Record>),
     /// A pending id was given up, as it may have ended in history that is gone.

@@ -30,17 +30,27 @@ pub async fn ask<All: Members, T, Asking: Future<Output = Result<T>>>(
 }
 
 /// One member's answer, last. If that `is_decisive` and another firm's, all others' too.
+///
+/// `progress` says how far the member with that number is with a long answer.
 pub async fn opinions<All: Members, T, Asking: Future<Output = Result<T>>>(
     members: &All,
     question: impl Fn(All::Member) -> Asking,
     is_decisive: impl FnOnce(&T) -> bool,
+    progress: impl Fn(usize) -> usize,
 ) -> Result<Vec<T>> {
-    let question = &question;
+    let (question, progress) = (&question, &progress);
     let with_owner = |it: All::Member| async move { Ok((it.is_own(), question(it).await?)) };
     let (is_own, first) = ask(members, with_owner).await?;
     let count = members.count();
     let others = if !is_own && count > 1 && is_decisive(&first) { count } else { 0 };
-    let others = (0..others).map(|index| members.if_quick(index, question(members.member(index))));
+    let others = (0..others).map(|index| {
+        let number = members.member(index).number();
+        members.unless_silent(
+            index,
+            move || question(members.member(index)),
+            move || progress(number),
+        )
+    });
     Ok(join_all(others).await.into_iter().flatten().chain([first]).collect())
 }
 

@@ -55,7 +55,7 @@ pub async fn answer<All: Members>(members: &All, question: &Question) -> Result<
             Event::Spends(spends::page(members, of.account, first, depth).await?)
         }
         Question::Entries { pocket, ref wanted } => {
-            listings::one(members, pocket, wanted).await?.event(pocket)
+            listings::one(members, pocket, wanted, &Default::default()).await?.event(pocket)
         }
         Question::Offers { ticket, address, ref offers, asks_all } => {
             let said = open_offers(members, address, offers, asks_all).await?;
@@ -93,5 +93,5 @@ async fn open_offers<All: Members>(
         (asks_all || offers.iter().any(|it| !first.open.contains(it)))
             && !mutant("wallet-asks-one-member-for-offers")
     };
-    opinions(members, named, needs_others).await
+    opinions(members, named, needs_others, |_| 0).await
 }

@@ -1,17 +1,18 @@
 //! What members say that an address has. Many sub-accounts share one request.
 
+mod pages;
+
 use anyhow::{Result, ensure};
 use headwater_book::{Coin, Event, Listing, Pocket, Question, Teller, Wanted};
-use headwater_format::{Address, Unproven};
+use headwater_format::Unproven;
 use headwater_mutants::mutant;
 
 use crate::asking::teller;
-use crate::{Member, Members, Sayings, SubLists, lie, opinions};
+use crate::{Member, Members, Sayings, SubLists, opinions};
+pub use pages::Begun;
+use pages::{Heard, Next, Pages, add_up};
 
-/// Bounds the memory that a listing with no end can take.
-const MAX_LISTED: usize = 20_000_000;
-/// No listing ends early with fewer pages, so that the engine finds some entries to merge.
-const LEAST_PAGES: usize = 3;
+pub type CursorOf<All> = <<All as Members>::Member as Sayings>::Cursor;
 
 /// One member's listing.
 pub struct Said {
@@ -66,7 +67,7 @@ impl Group {
                 && all.any(|(said, sub)| said.as_ref().is_some_and(|it| it.lacks(sub.1)))
                 && !mutant("wallet-asks-one-member-for-sub-accounts")
         };
-        let mut opinions = opinions(members, question, lacks_any).await?;
+        let mut opinions = opinions(members, question, lacks_any, |_| 0).await?;
         let (mut events, mut left) = (Vec::new(), Vec::new());
         for (at, &(sub, enough)) in subs.iter().enumerate() {
             let pocket = Pocket { address: account.address.sub_account(sub), ..account };
@@ -98,13 +99,20 @@ async fn sub_lists(
     member.sub_entries(account, subs).await
 }
 
-pub async fn one<All: Members>(members: &All, pocket: Pocket, wanted: &Wanted) -> Result<Said> {
+/// Give it the same `begun` when it is asked again after an error.
+pub async fn one<All: Members>(
+    members: &All,
+    pocket: Pocket,
+    wanted: &Wanted,
+    begun: &Begun<CursorOf<All>>,
+) -> Result<Said> {
     let needs_others = |first: &Said| {
         let is_short = first.lacks(wanted.enough) && !mutant("wallet-asks-one-member-for-money");
         wanted.passed_over.contains(&first.teller.member) || (wanted.is_decisive && is_short)
     };
-    let question = |member| entries(members, member, pocket, wanted.enough);
-    Ok(best(opinions(members, question, needs_others).await?, wanted))
+    let question = |member| entries(members, member, (pocket, wanted.enough), begun);
+    let progress = |member| begun.progress(member);
+    Ok(best(opinions(members, question, needs_others, progress).await?, wanted))
 }
 
 /// The richest. Of those that are worth enough, it is the last, which the member in use gave.
@@ -128,47 +136,36 @@ impl Said {
     }
 }
 
-/// Entries are listed oldest first. They can come in faster than that, so a listing is also whole
-/// once it is worth the balance that the address had at its start.
 async fn entries<All: Members>(
     members: &All,
     member: All::Member,
-    pocket: Pocket,
-    enough: u128,
+    (pocket, enough): (Pocket, u128),
+    begun: &Begun<CursorOf<All>>,
 ) -> Result<Said> {
-    let (mut entries, mut worth, mut pages) = (Vec::new(), 0, 0);
-    let (mut after, mut balance) = (None, None);
-    let unlisted = loop {
-        let (page, next) = member.entries(pocket, after).await?;
-        if page.is_empty() && next.is_some() {
-            Err(lie(format!("its list of {} goes on with no entries", pocket.address)))?;
-        }
-        (worth, pages, after) = (add_up(worth, pocket.address, &page)?, pages + 1, next);
-        entries.extend(page);
-        ensure!(
-            entries.len() <= MAX_LISTED,
-            "it lists over {MAX_LISTED} entries of {}",
-            pocket.address
-        );
-        match balance {
-            _ if after.is_none() => break 0,
-            Some(all) if worth >= all => break 0,
-            Some(all) if pages >= LEAST_PAGES && u128::from(worth) >= enough => break all - worth,
-            Some(_) => {}
-            None => {
-                balance = Some(member.balance(pocket).await?);
-                // It begins again, as the first page's entries may have been spent before that balance.
-                (entries, worth, pages, after) = (Vec::new(), 0, 0, None);
+    let number = member.number();
+    if mutant("wallet-lists-from-the-start-again") {
+        begun.with(number, Pages::begin_again);
+    }
+    loop {
+        let (step, next) = begun.with(number, |it| (it.steps, it.next.clone()));
+        let heard = match next {
+            Next::Page(after) => member.entries(pocket, after).await.map(Heard::Page),
+            Next::Balance => member.balance(pocket).await.map(Heard::Balance),
+            Next::End { unlisted } => {
+                let (entries, worth) = begun.with(number, |it| (it.entries.clone(), it.worth));
+                return Ok(Said { teller: teller(members, &member), entries, worth, unlisted });
             }
+        };
+        let before = begun.progress(number);
+        // Another node of its group may have been quicker.
+        begun.with(number, |it| match it.steps == step {
+            true => it.take(heard, pocket.address, enough),
+            false => Ok(()),
+        })?;
+        if begun.progress(number) > before {
+            members.note_long_listing(&member);
         }
-    };
-    Ok(Said { teller: teller(members, &member), entries, worth, unlisted })
-}
-
-/// The main ledger holds less than would overflow.
-fn add_up(total: u64, address: Address, more: &[Coin]) -> Result<u64> {
-    let sum = more.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
-    Ok(sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?)
+    }
 }
 
 #[test]

@@ -27,9 +27,16 @@ pub trait Members {
         index: usize,
         asking: impl Future<Output = Result<T>>,
     ) -> Result<T>;
-    /// None unless the node answers soon.
-    async fn if_quick<T>(&self, index: usize, asking: impl Future<Output = Result<T>>)
-    -> Option<T>;
+    /// None unless the node answers, or `progress` rises, soon each time. Once that is above 0, a
+    /// request that fails is asked again meanwhile.
+    async fn unless_silent<T, Asking: Future<Output = Result<T>>>(
+        &self,
+        index: usize,
+        ask: impl Fn() -> Asking,
+        progress: impl Fn() -> usize,
+    ) -> Option<T>;
+    /// The member has got further with one.
+    fn note_long_listing(&self, _member: &Self::Member) {}
     fn note_lie(&self, index: usize, lie: &Lie);
     fn lack_in(error: &anyhow::Error) -> Option<Lack>;
     /// See [`headwater_book::Question::PaidOut`].
@@ -158,7 +165,7 @@ pub type SubLists = Vec<Option<Vec<Coin>>>;
 /// Nothing proves any of this.
 pub trait Sayings {
     /// Where a listing goes on.
-    type Cursor;
+    type Cursor: Clone;
 
     /// Its newest saved snapshot, and whether that is behind the read barrier.
     async fn end(&self) -> Result<(u64, bool)>;

@@ -26,7 +26,7 @@ use crate::archives::Archived;
 use crate::caught::Caught;
 use crate::config::Remotes;
 use crate::journal::{Contents, Seal, Store};
-use crate::link::{self, LinkState};
+use crate::link::{self, LinkState, Outgoing};
 use crate::questions::Members;
 use crate::report::{LONG_READ, explain_bar, explain_correction};
 use crate::waits::Waits;
@@ -183,6 +183,7 @@ struct Outlets {
     transfers: mpsc::UnboundedSender<Vec<Unsigned>>,
     questions: mpsc::UnboundedSender<Question>,
     caught: watch::Sender<Option<Caught>>,
+    clogged: watch::Sender<()>,
     barred: Arc<Notify>,
 }
 
@@ -212,9 +213,11 @@ impl Core {
         let (state, watched) = watch::channel(LinkState::default());
         let (members, barred) =
             (Members::new(remotes, verifier, watched), Arc::<Notify>::default());
+        let (clogged, is_clogged) = watch::channel(());
         let outlets = Outlets {
             transfers,
             questions,
+            clogged,
             caught: members.caught.clone(),
             barred: barred.clone(),
         };
@@ -228,7 +231,7 @@ impl Core {
         };
         // As tasks of their own, so that reading a long page does not hold up the answers.
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(link::keep_linked(handle.clone(), to_send, state));
+        tasks.spawn(link::keep_linked(handle.clone(), Outgoing { to_send, is_clogged }, state));
         tasks.spawn(crate::questions::answer_all(handle.clone(), archives, to_ask));
         let outcome = tokio::select! {
             biased;
@@ -374,6 +377,7 @@ fn report(notice: Notice, outlets: &Outlets) {
         ),
         Notice::FalseLinks => _ = outlets.caught.send_replace(Some(Caught::BrokenChain)),
         Notice::DisputedListing => _ = outlets.caught.send_replace(Some(Caught::DisputedListing)),
+        Notice::Clogged => outlets.clogged.send_replace(()),
         Notice::Corrected(old) => error!("{}", explain_correction(&old)),
         Notice::Dropped { id } => {
             error!(id, "a pending order is given up, as history that is gone may have paid it")
@@ -421,8 +425,8 @@ mod tests {
             drop(messages);
             let ((transfers, _sent), (questions, mut asked)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            let (caught, barred) = Default::default();
-            let outlets = Outlets { transfers, questions, caught, barred };
+            let (caught, clogged, barred) = Default::default();
+            let outlets = Outlets { transfers, questions, caught, clogged, barred };
             let has_run = core.work(inbox, outlets).is_ok();
             assert_eq!(
                 [has_run, asked.try_recv().is_ok(), reply.try_recv().is_ok()],

@@ -54,7 +54,11 @@ pub struct LinkState {
     pub complaint: Option<(String, bool)>,
 }
 
-type Outgoing = mpsc::UnboundedReceiver<Vec<Unsigned>>;
+pub struct Outgoing {
+    pub to_send: mpsc::UnboundedReceiver<Vec<Unsigned>>,
+    /// See [`headwater_book::Notice::Clogged`].
+    pub is_clogged: watch::Receiver<()>,
+}
 
 /// Takes the members in turn, for ever.
 pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sender<LinkState>) {
@@ -158,45 +162,55 @@ async fn use_member(
     let is_saving = || state.borrow().condition == Some(Condition::Saving);
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
-        let (mut sender, mut receiver) = node.stream_with_proofs().await?;
-        // The engine sends all that is still open again.
-        while outgoing.try_recv().is_ok() {}
-        core.tell(Event::Connected).await;
-        if complaint.is_empty() {
-            info!(member = client.url(), "connected");
-        }
-        let sending = sign_and_send(outgoing, &sent, &mut sender);
-        let receiving = async {
-            // The engine resends what it hears was refused, so it hears that when the member advises.
-            let mut put_off = FuturesUnordered::new();
-            loop {
-                let answers = tokio::select! {
-                    Some(refusals) = put_off.next() => refusals,
-                    frame = receiver.next() => {
-                        let ServerFrame::Answers(mut answers) = frame? else { continue };
-                        // Behind a balancer, the status may come from another node than these.
-                        let is_left_out = answers.iter().any(|it| is_members_own_refusal(it.1));
-                        ensure!(
-                            !(is_left_out && is_saving() && began.elapsed() >= SHORTEST_TURN),
-                            "the head is saving, but not through this connection"
-                        );
-                        complaint.clear();
-                        let shown = core.members.verifier.shown_by(client, receiver.take_proof());
-                        sent.take_unproven(&mut answers, &shown).into_iter().try_for_each(|it| claims.send(it))?;
-                        if let Some(wait) = receiver.retry_after() {
-                            let refusals = answers.extract_if(.., |it| matches!(it.1, Answer::Refused(_)));
-                            let refusals: Vec<_> = refusals.collect();
-                            put_off.push(sleep(wait).map(|()| refusals));
-                        }
-                        answers
-                    }
-                };
-                if !answers.is_empty() {
-                    core.tell(Event::Answers(answers)).await;
-                }
+        let (Outgoing { to_send, is_clogged }, mut is_first) = (outgoing, true);
+        loop {
+            let (mut sender, mut receiver) = node.stream_with_proofs().await?;
+            // The engine sends all that is still open again.
+            while to_send.try_recv().is_ok() {}
+            sent.open.lock().expect("nothing panics under the lock").clear();
+            is_clogged.mark_unchanged();
+            core.tell(Event::Connected).await;
+            if complaint.is_empty() && std::mem::take(&mut is_first) {
+                info!(member = client.url(), "connected");
             }
-        };
-        tokio::select! { ended = sending => ended, ended = receiving => ended }
+            let sending = sign_and_send(to_send, &sent, &mut sender);
+            let receiving = async {
+                // The engine resends what it hears was refused, so it hears that when the member advises.
+                let mut put_off = FuturesUnordered::new();
+                loop {
+                    let answers = tokio::select! {
+                        Some(refusals) = put_off.next() => refusals,
+                        frame = receiver.next() => {
+                            let ServerFrame::Answers(mut answers) = frame? else { continue };
+                            // Behind a balancer, the status may come from another node than these.
+                            let is_left_out = answers.iter().any(|it| is_members_own_refusal(it.1));
+                            ensure!(
+                                !(is_left_out && is_saving() && began.elapsed() >= SHORTEST_TURN),
+                                "the head is saving, but not through this connection"
+                            );
+                            complaint.clear();
+                            let shown = core.members.verifier.shown_by(client, receiver.take_proof());
+                            sent.take_unproven(&mut answers, &shown).into_iter().try_for_each(|it| claims.send(it))?;
+                            if let Some(wait) = receiver.retry_after() {
+                                let refusals = answers.extract_if(.., |it| matches!(it.1, Answer::Refused(_)));
+                                let refusals: Vec<_> = refusals.collect();
+                                put_off.push(sleep(wait).map(|()| refusals));
+                            }
+                            answers
+                        }
+                    };
+                    if !answers.is_empty() {
+                        core.tell(Event::Answers(answers)).await;
+                    }
+                }
+            };
+            tokio::select! {
+                Err(error) = sending => return Err(error),
+                ended = receiving => return ended,
+                // What the member has yet to read ends with the socket.
+                changed = is_clogged.changed() => changed.context("stopping")?,
+            }
+        }
     };
     let watching = async {
         loop {
@@ -274,7 +288,7 @@ async fn follow_stays(core: &Handle) -> Result<Option<Stop>> {
 }
 
 async fn sign_and_send(
-    outgoing: &mut Outgoing,
+    outgoing: &mut mpsc::UnboundedReceiver<Vec<Unsigned>>,
     sent: &Sent,
     sender: &mut StreamSender,
 ) -> Result<Infallible> {
@@ -379,8 +393,10 @@ async fn expect_progress(core: &Handle, has_others: impl Fn() -> bool) -> Result
             Standing::Current => now.pending > 0,
             Standing::StandingBy | Standing::Barred(_) => false,
         };
+        // Another firm's pages may be made up. A listing goes on from its cursor at its next turn.
+        let listed = core.members.pages.of_own.load(Relaxed);
         let ended = (has_work && has_others())
-            .then_some(now.counts.saved + now.counts.cancelled + now.counts.failed);
+            .then_some(now.counts.saved + now.counts.cancelled + now.counts.failed + listed);
         ensure!(ended.is_none() || ended != before, "no payment has ended there for a while");
         before = ended;
         sleep(LONGEST_IDLE_TURN).await;

@@ -2,9 +2,11 @@
 
 mod ahead;
 mod listings;
+mod patience;
 mod present;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -14,6 +16,7 @@ use headwater_client::{Client, Error};
 use headwater_files::Found;
 use headwater_format::{Entry, EntryId, HeadId};
 use headwater_http::retry::Retry;
+use headwater_inquiry::listings::Begun;
 use headwater_inquiry::{self as inquiry, Lack};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -44,6 +47,14 @@ pub struct Members {
     /// The last lie, which makes the link leave its teller.
     pub(crate) caught: watch::Sender<Option<Caught>>,
     pub link: watch::Receiver<LinkState>,
+    pub(crate) pages: Arc<PagesListed>,
+}
+
+/// How many full pages of entries have come from all members, and from the firm's own.
+#[derive(Default)]
+pub(crate) struct PagesListed {
+    pub of_all: AtomicU64,
+    pub of_own: AtomicU64,
 }
 
 impl Members {
@@ -54,7 +65,7 @@ impl Members {
     ) -> Self {
         verifier.note_own(&remotes.borrow().nodes);
         let (head, caught) = (verifier.head(), Default::default());
-        Self { remotes, head, verifier, caught, link }
+        Self { remotes, head, verifier, caught, link, pages: Arc::default() }
     }
 
     /// Each node of a group counts.
@@ -137,13 +148,19 @@ impl inquiry::Members for Members {
         }
     }
 
-    async fn if_quick<T>(
+    async fn unless_silent<T, Asking: Future<Output = Result<T>>>(
         &self,
         index: usize,
-        asking: impl Future<Output = Result<T>>,
+        ask: impl Fn() -> Asking,
+        progress: impl Fn() -> usize,
     ) -> Option<T> {
         self.status_of(index).await.ok()?;
-        timeout(STATUS_TIMEOUT, asking).await.ok()?.ok()
+        patience::while_it_moves(ask, progress).await
+    }
+
+    fn note_long_listing(&self, member: &Contact) {
+        self.pages.of_all.fetch_add(1, Relaxed);
+        self.pages.of_own.fetch_add(inquiry::Member::is_own(member).into(), Relaxed);
     }
 
     fn note_lie(&self, index: usize, lie: &Lie) {
@@ -217,7 +234,8 @@ async fn insist(asker: Arc<Asker>, question: Question) {
         };
         return core.tell(until_answered(core, read).await).await;
     }
-    core.tell(until_answered(core, || answer(&core.members, ahead, &question)).await).await
+    let begun = Begun::default();
+    core.tell(until_answered(core, || answer(&core.members, ahead, &begun, &question)).await).await
 }
 
 async fn until_answered<T, Asking: Future<Output = Result<T>>>(
@@ -257,7 +275,12 @@ pub(crate) fn answer_from(
     Ok(Event::Unreadable)
 }
 
-async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result<Event> {
+async fn answer(
+    members: &Members,
+    ahead: &Ahead,
+    begun: &Begun<u128>,
+    question: &Question,
+) -> Result<Event> {
     match *question {
         Question::Links { book, after, snapshot } => {
             let answer = match ahead.take((book.account, (after, snapshot))).await {
@@ -269,7 +292,9 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
             }
             Ok(answer)
         }
-        Question::Entries { pocket, ref wanted } => listings::one(members, pocket, wanted).await,
+        Question::Entries { pocket, ref wanted } => {
+            listings::one(members, pocket, wanted, begun).await
+        }
         _ => inquiry::answer(members, question).await,
     }
 }

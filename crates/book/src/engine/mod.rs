@@ -67,18 +67,13 @@ impl<R: Rows> Engine<R> {
     pub fn handle(&mut self, now_ms: u64, event: Event) -> io::Result<()> {
         (self.reader.now_ms, self.payer.now_ms) = (now_ms, now_ms);
         match event {
-            Event::Connected => {
-                self.payer.setbacks.connections += 1;
-                self.send_all_again()
-            }
+            Event::Connected => self.on_connected(),
             Event::Disconnected => {
                 self.reader.status.iter_mut().for_each(|it| it.is_saving = false)
             }
             Event::Status(status) => self.reader.on_status(status),
             Event::PayoutNews(news) => self.reader.on_payout_news(news),
-            Event::Answers(answers) => {
-                answers.into_iter().for_each(|(tag, answer)| self.payer.flights.answer(tag, answer))
-            }
+            Event::Answers(answers) => self.payer.on_answers(answers),
             Event::Record(bell, proven) if self.payer.setbacks.turn.awaits_record_of(bell) => {
                 self.on_bell(bell, proven)
             }

@@ -64,6 +64,9 @@ pub struct View {
     /// It adds these to each listing, and shows those open.
     pub padding: Vec<Coin>,
     pub false_offers: Vec<Offered>,
+    /// Its connection breaks after each so many pages of entries.
+    pub pages_in_a_row: Option<usize>,
+    pages_given: Cell<usize>,
     listing: OnceCell<Vec<Coin>>,
 }
 
@@ -120,12 +123,18 @@ impl<'s, 'a> Members for &'s Scene<'a> {
         asking.await
     }
 
-    async fn if_quick<T>(
+    async fn unless_silent<T, Asking: Future<Output = Result<T>>>(
         &self,
         index: usize,
-        asking: impl Future<Output = Result<T>>,
+        ask: impl Fn() -> Asking,
+        progress: impl Fn() -> usize,
     ) -> Option<T> {
-        self.while_usable(index, asking).await.ok()
+        loop {
+            let (before, answer) = (progress(), self.while_usable(index, ask()).await);
+            if answer.is_ok() || progress() == before {
+                return answer.ok();
+            }
+        }
     }
 
     /// The liar stays in use, and so gets to lie more than a real one would.
@@ -419,6 +428,8 @@ impl Sayings for Actor<'_, '_> {
         pocket: Pocket,
         after: Option<usize>,
     ) -> Result<(Vec<Coin>, Option<usize>)> {
+        let given = self.view.pages_given.replace(self.view.pages_given.get() + 1);
+        ensure!(self.view.pages_in_a_row.is_none_or(|most| given % (most + 1) < most), "it is cut");
         let (all, first) =
             (self.view.listing.get_or_init(|| self.list(pocket)), after.unwrap_or(0));
         let end = all.len().min(first + ENTRIES_IN_A_PAGE);

@@ -64,6 +64,8 @@ pub enum Step {
     Ask(Run, Question),
     Tell(Run, Event),
     Submit(Run, Vec<Unsigned>),
+    /// By a slow member, unless the connection has ended.
+    Read(Run, Unsigned),
     Round,
     Block,
 }
@@ -102,6 +104,10 @@ pub struct Wallet {
     pub shown_through: Option<u64>,
     /// Its transfers take so much longer to reach the head.
     pub lag_us: u64,
+    /// Its member takes so long to read each transfer, as it does once a token's have failed.
+    pub reading_us: u64,
+    /// How many it has sent that the member has yet to read.
+    pub unread: usize,
     /// What one of two members adds to each listing and shows open, and which.
     pub padding: Vec<Coin>,
     pub false_offers: Vec<Offered>,
@@ -283,6 +289,11 @@ impl World {
                     }
                 }
             }
+            Step::Read(run, _) if run != self.wallets[run.wallet].run => {}
+            Step::Read(run, transfer) => {
+                self.wallets[run.wallet].unread -= 1;
+                self.take_in(run, transfer)
+            }
             Step::Submit(run, transfers) => {
                 transfers.into_iter().for_each(|it| self.take_in(run, it))
             }
@@ -396,6 +407,9 @@ impl World {
     }
 
     pub fn reconnect(&mut self, wallet: usize) {
+        if std::mem::take(&mut self.wallets[wallet].unread) > 0 {
+            self.wallets[wallet].sent_until_us = 0;
+        }
         self.wallets[wallet].run.connection += 1;
         self.wallets[wallet].run.member = self.wallets[wallet].turn;
         self.agenda.after(0, Step::Tell(self.wallets[wallet].run, Event::Connected));
@@ -514,7 +528,15 @@ impl World {
             let delay_us = self.delay_us();
             self.agenda.after(delay_us, Step::Ask(run, question));
         }
-        if !transfers.is_empty() {
+        if self.wallets[index].reading_us > 0 {
+            for transfer in transfers {
+                let wallet = &mut self.wallets[index];
+                wallet.sent_until_us =
+                    wallet.sent_until_us.max(self.agenda.now_us()) + wallet.reading_us;
+                wallet.unread += 1;
+                self.agenda.at(wallet.sent_until_us, Step::Read(run, transfer));
+            }
+        } else if !transfers.is_empty() {
             self.trace(|| {
                 format!(
                     "wallet {index} sends {:x?}",
@@ -551,6 +573,7 @@ impl World {
         self.trace(|| format!("wallet {wallet}: {notice:?}"));
         let path = match notice {
             Notice::CaughtUp | Notice::LongRead(_) => return,
+            Notice::Clogged => return self.reconnect(wallet),
             Notice::DisputedListing => {
                 self.leave_member(wallet);
                 "wallet: two members differ, and it leaves the one in use"

@@ -1,6 +1,7 @@
 //! A command waits for as long as it gets further, and says how far it is.
 
 use std::fmt::Arguments;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::Say;
@@ -14,11 +15,19 @@ pub struct Progress<'a> {
     moved_at: Instant,
     said_at: Instant,
     old_pages: u64,
+    listed_pages: u64,
 }
 
 impl<'a> Progress<'a> {
     pub fn new(patience: Duration, say: &'a Say) -> Self {
-        Self { patience, say, moved_at: Instant::now(), said_at: Instant::now(), old_pages: 0 }
+        Self {
+            patience,
+            say,
+            moved_at: Instant::now(),
+            said_at: Instant::now(),
+            old_pages: 0,
+            listed_pages: 0,
+        }
     }
 
     pub fn note(&mut self, line: Arguments) {
@@ -37,6 +46,10 @@ impl<'a> Progress<'a> {
             let read = summary.read_through;
             let saved = core.members.link.borrow().saved.max(read);
             self.note(format_args!("reading this account's history: snapshot {read} of {saved}"));
+        }
+        let listed = core.members.pages.of_all.load(Relaxed);
+        if std::mem::replace(&mut self.listed_pages, listed) < listed {
+            self.note(format_args!("listing this account's entries: page {listed}"));
         }
         self.moved_at.elapsed() <= self.patience
     }

@@ -241,7 +241,13 @@ mod tests {
         });
         let (transfers, questions) = (unbounded_channel().0, unbounded_channel().0);
         let (outlets, is_full) = (
-            Outlets { transfers, questions, caught: <_>::default(), barred: <_>::default() },
+            Outlets {
+                transfers,
+                questions,
+                caught: <_>::default(),
+                clogged: <_>::default(),
+                barred: <_>::default(),
+            },
             false.into(),
         );
         write_orders((write_through, keeper), waiting, &is_full, outlets).unwrap();

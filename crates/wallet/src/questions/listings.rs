@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use headwater_book::{Event, Pocket, Question, Wanted};
 use headwater_client::api::MAX_NAMED_SUBS;
-use headwater_inquiry::listings::{self, Group};
+use headwater_inquiry::listings::{self, Begun, Group};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -38,9 +38,14 @@ impl Groups {
     }
 }
 
-pub async fn one(members: &Members, pocket: Pocket, wanted: &Wanted) -> Result<Event> {
+pub async fn one(
+    members: &Members,
+    pocket: Pocket,
+    wanted: &Wanted,
+    begun: &Begun<u128>,
+) -> Result<Event> {
     let _turn = REQUESTS.acquire().await;
-    let said = listings::one(members, pocket, wanted).await?;
+    let said = listings::one(members, pocket, wanted, begun).await?;
     Ok(spawn_blocking(move || said.event(pocket)).await?)
 }
 

@@ -29,6 +29,10 @@ const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
 const STUCK_MS: u64 = 3000;
 /// What is set aside is tried again in the next block, or after this long.
 const LONGEST_ASIDE_MS: u64 = 1000;
+/// Half a second's worth, at the rate that a member gives a token whose transfers fail.
+const MOST_STALE: usize = 500;
+/// Until then a token may still have the credit to have them all read.
+const STALE_MS: u64 = 300;
 const MAX_DROPPED: usize = 65_536;
 
 pub struct Setbacks {
@@ -44,6 +48,8 @@ pub struct Setbacks {
     pub is_outdated: bool,
     /// When the first flight last changed, or the head was last seen not saving.
     pub moved_ms: u64,
+    /// When transfers became stale, until they have been counted.
+    clogged_ms: Option<u64>,
     /// These last until the next block, or that time.
     pub lacks_withdrawal_room: bool,
     pub lacks_entry_room: bool,
@@ -67,6 +73,7 @@ impl Default for Setbacks {
             must_resend: false,
             is_outdated: false,
             moved_ms: 0,
+            clogged_ms: None,
             lacks_withdrawal_room: false,
             lacks_entry_room: false,
             block: (0, 0),
@@ -85,6 +92,37 @@ impl Payer {
             Line::Withdrawals | Line::List(_) => lacks(Invalid::UnpaidListFull),
             Line::Aside => self.setbacks.last_invalid.and_then(lacks),
             _ => self.flights.first()?.answer.filter(|it| !it.is_final()),
+        }
+    }
+
+    pub(crate) fn on_answers(&mut self, answers: Vec<(u64, Answer)>) {
+        for (tag, answer) in answers {
+            if self.flights.answer(tag, answer) {
+                self.setbacks.moved_ms = self.now_ms;
+            }
+        }
+    }
+
+    /// A member that works through stale transfers is not stuck, but may be slow to get past them.
+    fn judge_stale(&mut self) {
+        let (setbacks, now_ms) = (&mut self.setbacks, self.now_ms);
+        if now_ms >= setbacks.moved_ms + STUCK_MS {
+            self.flights.forget_stale();
+        }
+        let is_due = setbacks.clogged_ms.take_if(|it| now_ms >= *it + STALE_MS).is_some();
+        if is_due
+            && self.flights.stale() > MOST_STALE
+            && !mutant("wallet-waits-behind-dropped-ones")
+        {
+            self.effects.notices.push(Notice::Clogged);
+        }
+    }
+
+    /// Those on their way are about to become stale.
+    fn expect_stale(&mut self) {
+        if !self.flights.is_empty() {
+            self.setbacks.moved_ms = self.now_ms;
+            self.setbacks.clogged_ms.get_or_insert(self.now_ms);
         }
     }
 
@@ -113,6 +151,7 @@ impl<R: Rows> Engine<R> {
         if self.reader.status.is_none_or(|it| !it.is_saving) {
             self.payer.setbacks.moved_ms = self.payer.now_ms;
         }
+        self.payer.judge_stale();
         for count in 0.. {
             if count % WARMED_AT_ONCE == 0 {
                 self.warm_landings();
@@ -205,7 +244,14 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    pub(crate) fn send_all_again(&mut self) {
+    pub(crate) fn on_connected(&mut self) {
+        self.payer.setbacks.connections += 1;
+        self.send_all_again();
+        self.payer.flights.forget_stale();
+    }
+
+    fn send_all_again(&mut self) {
+        self.payer.expect_stale();
         (self.payer.setbacks.must_resend, self.payer.setbacks.moved_ms) =
             (false, self.payer.now_ms);
         // A member may refuse an order that has expired, and not reject it.
@@ -290,7 +336,6 @@ impl<R: Rows> Engine<R> {
     }
 
     fn on_surprise(&mut self) {
-        self.payer.flights.slow_down();
         self.payer.pause();
         self.start_again();
     }
@@ -305,6 +350,7 @@ impl<R: Rows> Engine<R> {
     }
 
     fn start_again(&mut self) {
+        self.payer.flights.slow_down();
         let blamed = self.payer.blame_offer();
         self.payer.setbacks.suspicion = self.payer.suspicion();
         self.drop_flights();
@@ -313,6 +359,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(crate) fn drop_flights(&mut self) {
+        self.payer.expect_stale();
         self.payer.last_keys = None;
         (self.payer.setbacks.must_resend, self.payer.setbacks.is_outdated) = (false, false);
         self.payer.wholes.doubt_all();

@@ -76,3 +76,36 @@ fn lone_orders_that_never_stop_leave_a_backlog_its_share() {
     let (fair, starved) = (left(), with_mutant("wallet-starves-a-backlog", left).unwrap());
     assert!(fair + 1000 < starved, "{fair}, {starved}");
 }
+
+/// The first of a backlog is refused, by a member that needs 40 s to read that backlog once.
+/// Returns the seconds until all have ended, and the most transfers that it had yet to read.
+fn refuse_first_link() -> (u64, usize) {
+    let mut world = World::serving_with(1 << 30).unwrap();
+    world.wallets[0].reading_us = SECOND_US / 50;
+    world.pile_up(0..2000, false).unwrap();
+    while world.wallets[0].unread == 0 {
+        world.run_us(100).unwrap();
+    }
+    // Another spender takes the entries that its first split was to spend.
+    let (main, mut most_unread) = (world.address(MAIN), 0);
+    let inputs = world.head.coins(main).iter().map(|it| it.id).collect();
+    let all = vec![Output::new(world.head.balance(main), main)];
+    assert!(world.run_now(&witnessed(Body::new(inputs, all), [owner()])).unwrap());
+    for tenths in 0..1200 {
+        if world.count_left(0..2000) == 0 {
+            return (tenths / 10, most_unread);
+        }
+        world.run_us(SECOND_US / 10).unwrap();
+        most_unread = most_unread.max(world.wallets[0].unread);
+    }
+    (u64::MAX, most_unread)
+}
+
+#[test]
+fn what_was_signed_behind_a_refused_link_holds_up_nothing_for_long() {
+    let (seconds, unread) = refuse_first_link();
+    assert!(seconds <= 42 && unread <= 1300, "{seconds} s, with {unread} to read");
+    let without = |rule| with_mutant(rule, refuse_first_link).unwrap();
+    assert!(without("wallet-waits-behind-dropped-ones").0 >= 55);
+    assert!(without("wallet-forgets-what-it-drops").1 > 1500);
+}

@@ -1,7 +1,7 @@
 //! Listings of entries that are false, or very long.
 
 use headwater_format::{Asset, EntryId, Offer, Offered};
-use headwater_inquiry::listings::Group;
+use headwater_inquiry::listings::{self, Begun, Group};
 
 use super::*;
 use crate::wallets::scene::{Known, Scene, View, at_once};
@@ -177,4 +177,29 @@ fn a_listing_with_no_barrier_fails_no_order_and_shows_all_that_was_seen_saved() 
         Some(0)
     );
     Ok(())
+}
+
+/// What a wallet finds of 5,000 in 4,001 entries, at members whose connections break after every 30 pages.
+fn list_at_members_that_are_cut(is_first_a_liar: bool) -> Option<u128> {
+    let mut world = World::scripted(0, true).unwrap();
+    (0..4000).for_each(|_| world.deposit(world.address(MAIN), 1));
+    world.wait(1).unwrap();
+    let (pocket, known) = (Pocket::of_coin(world.address(MAIN)), Known::default());
+    let mut views = [(); 2].map(|()| View::honest(&world.head, false));
+    views.iter_mut().for_each(|it| it.pages_in_a_row = Some(30));
+    views[0].lists_nothing = is_first_a_liar;
+    let scene = &Scene::new(&world.head, &mut world.dice, &known, views);
+    let wanted = Wanted { enough: 5000, is_decisive: true, passed_over: Vec::new() };
+    let begun = Begun::default();
+    let said =
+        (0..10).find_map(|_| at_once(listings::one(&scene, pocket, &wanted, &begun)).ok())?;
+    let Event::Entries(_, listing) = said.event(pocket) else { panic!("it is a listing") };
+    Some(listing.for_the_head_to_check().coins.worth())
+}
+
+#[test]
+fn a_long_listing_goes_on_where_it_was_cut_and_outweighs_a_liars_short_one() {
+    let list = || [false, true].map(list_at_members_that_are_cut);
+    assert_eq!(list(), [Some(5000); 2]);
+    assert_eq!(with_mutant("wallet-lists-from-the-start-again", list), Some([None, Some(0)]));
 }

@@ -1,0 +1,137 @@
+//! What each member has listed so far. It outlasts a request that is cut or fails, so that a listing
+//! ends however long it is.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::{Result, ensure};
+use headwater_book::Coin;
+use headwater_format::Address;
+
+use crate::lie;
+
+/// Bounds the memory that a listing with no end can take.
+const MAX_LISTED: usize = 20_000_000;
+/// No listing ends early with fewer pages, so that the engine finds some entries to merge.
+const LEAST_PAGES: usize = 3;
+/// A full page's. Fewer are no progress, or a liar could take a day over a few of them.
+const ENTRIES_IN_A_STEP: usize = 1000;
+/// In a row, after which the cursor may be what the member refuses.
+const MOST_FAILURES: usize = 32;
+
+/// For one question, by member. The nodes of a group take each other's cursors.
+pub struct Begun<Cursor>(Mutex<BTreeMap<usize, Pages<Cursor>>>);
+
+impl<Cursor> Default for Begun<Cursor> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<Cursor> Begun<Cursor> {
+    pub(super) fn with<T>(&self, member: usize, work: impl FnOnce(&mut Pages<Cursor>) -> T) -> T {
+        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        work(all.entry(member).or_insert_with(Pages::new))
+    }
+
+    /// It rises each time that the member gets a full page further than it has been.
+    pub(super) fn progress(&self, member: usize) -> usize {
+        self.with(member, |it| it.most_listed / ENTRIES_IN_A_STEP)
+    }
+}
+
+#[derive(Clone)]
+pub enum Next<Cursor> {
+    Page(Option<Cursor>),
+    Balance,
+    End { unlisted: u64 },
+}
+
+pub enum Heard<Cursor> {
+    Page((Vec<Coin>, Option<Cursor>)),
+    Balance(u64),
+}
+
+pub struct Pages<Cursor> {
+    pub next: Next<Cursor>,
+    /// How often `next` has changed.
+    pub steps: u64,
+    pub entries: Vec<Coin>,
+    pub worth: u64,
+    count: usize,
+    balance: Option<u64>,
+    most_listed: usize,
+    failures: usize,
+}
+
+impl<Cursor> Pages<Cursor> {
+    fn new() -> Self {
+        let (steps, entries, worth, count, balance, most_listed, failures) = Default::default();
+        let next = Next::Page(None);
+        Self { next, steps, entries, worth, count, balance, most_listed, failures }
+    }
+
+    pub fn begin_again(&mut self) {
+        *self = Self { steps: self.steps + 1, most_listed: self.most_listed, ..Self::new() };
+    }
+
+    pub fn take(
+        &mut self,
+        heard: Result<Heard<Cursor>>,
+        address: Address,
+        enough: u128,
+    ) -> Result<()> {
+        self.failures = if heard.is_ok() { 0 } else { self.failures + 1 };
+        if self.failures > MOST_FAILURES {
+            self.begin_again();
+        }
+        match heard? {
+            Heard::Page(page) => {
+                self.add(page, address, enough).inspect_err(|_| self.begin_again())?
+            }
+            // The first page's entries may have been spent before that balance.
+            Heard::Balance(all) => {
+                self.begin_again();
+                self.balance = Some(all);
+            }
+        }
+        Ok(())
+    }
+
+    /// Entries are listed oldest first. They can come in faster than that, so a listing is also whole
+    /// once it is worth the balance that the address had at its start.
+    fn add(
+        &mut self,
+        (page, after): (Vec<Coin>, Option<Cursor>),
+        address: Address,
+        enough: u128,
+    ) -> Result<()> {
+        if page.is_empty() && after.is_some() {
+            Err(lie(format!("its list of {address} goes on with no entries")))?;
+        }
+        let worth = add_up(self.worth, address, &page)?;
+        (self.worth, self.count, self.steps) = (worth, self.count + 1, self.steps + 1);
+        self.entries.extend(page);
+        ensure!(
+            self.entries.len() <= MAX_LISTED,
+            "it lists over {MAX_LISTED} entries of {address}"
+        );
+        self.most_listed = self.most_listed.max(self.entries.len());
+        self.next = match self.balance {
+            _ if after.is_none() => Next::End { unlisted: 0 },
+            Some(all) if worth >= all => Next::End { unlisted: 0 },
+            Some(all) if self.count >= LEAST_PAGES && u128::from(worth) >= enough => {
+                Next::End { unlisted: all - worth }
+            }
+            Some(_) => Next::Page(after),
+            None => Next::Balance,
+        };
+        Ok(())
+    }
+}
+
+/// The main ledger holds less than would overflow.
+pub fn add_up(total: u64, address: Address, more: &[Coin]) -> Result<u64> {
+    let sum = more.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
+    Ok(sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?)
+}
