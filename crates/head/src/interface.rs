@@ -31,6 +31,10 @@ pub enum Event {
         link: LinkId,
         message: Message,
     },
+    /// A message on that link was too long, or did not decode. `LinkDown` follows.
+    Refused {
+        link: LinkId,
+    },
     /// Part of a long message has arrived.
     Receiving {
         link: LinkId,

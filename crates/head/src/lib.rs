@@ -10,10 +10,12 @@ mod config;
 mod incarnation;
 mod request;
 mod timing;
+mod trouble;
 mod unwritten;
 
 mod message;
 mod orders;
+mod sizes;
 
 mod notice;
 
@@ -72,6 +74,7 @@ pub use message::*;
 pub use notice::*;
 pub use orders::{ORDER_LIFE_US, Order};
 pub use request::*;
+pub use sizes::{MAX_BALLAST_BYTES, MAX_MESSAGE_BYTES, MAX_ORDERED_BYTES};
 pub use sync::call_link;
 pub use sync::{FIRST_JOINER, Held, Leaver, Mate, Target, called_on, left_out_caller};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};

@@ -13,15 +13,13 @@ pub(crate) use headwater_step::MAX_LISTED_CERTIFICATES;
 pub use headwater_step::{Announced, Offence, Slice};
 pub use headwater_store::FetchedRound;
 use headwater_store::{Offer, SkippedTransfer};
+use strum::{EnumDiscriminants, FromRepr};
 
 use crate::incarnation::{Incarnation, Succession};
 
-/// Room for a fetched round in which every member's parcel is full.
-pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
-/// For one [`Message::Ballast`]. A leader that needs more to be outdone has no thin link.
-pub const MAX_BALLAST_BYTES: u64 = 8 << 20;
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Each kind has its greatest size in `sizes.rs`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), vis(pub(crate)), derive(FromRepr))]
 pub enum Message {
     /// Rising, and ending with the sender's best.
     Certificates(Vec<Arc<Certificate>>),
@@ -193,12 +191,13 @@ pub enum Fetch {
     },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(FoundKind), vis(pub(crate)), derive(FromRepr))]
 pub enum Found {
     /// The last has a certificate, and the header chain ties the others to it.
     Rounds(Vec<FetchedRound>),
     Index(Vec<Hash>),
-    Pieces(Vec<Vec<u8>>),
+    Pieces(#[borsh(deserialize_with = "crate::sizes::read_pieces")] Vec<Vec<u8>>),
     History(Offer),
     Nothing,
     /// The index that was asked for is missing. This names an older checkpoint that is not.

@@ -28,6 +28,7 @@ use crate::stall::{Closers, Debts, OwedProposals, Stalls};
 use crate::staying::Staying;
 use crate::sync::Filling;
 use crate::timing::{BRIEF_STALL_US, QUIET_US, STALL_US};
+use crate::trouble::{Refusals, Trouble};
 use crate::votes::Votes;
 
 pub(crate) struct Report<'a> {
@@ -35,6 +36,8 @@ pub(crate) struct Report<'a> {
     pub out: &'a Outbox,
     pub life: &'a Lifecycle,
     pub links: &'a Links,
+    pub refusals: &'a Refusals,
+    pub fetching: Trouble,
     pub intake: &'a IntakeStage,
     pub reads: &'a Reads,
     pub executor: &'a Executor,
@@ -388,6 +391,19 @@ impl Report<'_> {
         hung.or(unread).or(stuck).or(early).or(first.filter(|_| !self.life.is_closing()))
     }
 
+    /// A liar can cause these. So they only explain why nothing is saved, and peers are not told.
+    fn failing_step(&self) -> Option<String> {
+        let is_held_up = matches!(self.condition(), Condition::Recovering | Condition::Stalled);
+        let now_us = Some(self.out.now_us()).filter(|_| is_held_up)?;
+        match self.refusals.lasting(self.executor.executed(), now_us) {
+            Some(peer) => Some(format!(
+                "it keeps getting messages that it cannot take, last from member {peer}"
+            )),
+            None => (self.fetching.has_lasted(now_us))
+                .then(|| "nobody gives it the rounds that it lacks".to_owned()),
+        }
+    }
+
     pub fn status(&self) -> Status {
         let (certificates, is_settled) = (self.votes.certificates(), self.life.is_settled());
         let best = certificates.best();
@@ -427,7 +443,8 @@ impl Report<'_> {
             membership,
             condition: self.condition(),
             halted: self.life.halted().map(ToString::to_string),
-            obstacle: self.obstacle().filter(|_| membership != Membership::Left).map(str::to_owned),
+            obstacle: (self.obstacle().map(str::to_owned).or_else(|| self.failing_step()))
+                .filter(|_| membership != Membership::Left),
             waiting_for: if waits { self.waiting_for() } else { Vec::new() },
             owed: self.owed(STALL_US).into_iter().filter(is_shown).collect(),
             peer_reports: if is_member { self.peer_reports() } else { Vec::new() },

@@ -14,10 +14,7 @@ use crate::by_member;
 use crate::config::Identity;
 use crate::message::{Message, Offence, Retirement};
 use crate::outbox::Outbox;
-
-/// For each member. None is ever dropped, so a liar gets only so many writes.
-const MAX_RETIREMENTS: usize = 128;
-const MAX_NAME_BYTES: usize = 64;
+use crate::sizes::{MAX_NAME_BYTES, MAX_RETIREMENTS};
 
 pub(crate) struct Retirements {
     identity: Arc<Identity>,

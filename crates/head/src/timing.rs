@@ -48,6 +48,9 @@ pub const KNOCK_GAP_US: u64 = 1_000_000;
 
 /// Work that has waited this long is reported as a stall.
 pub const STALL_US: u64 = 1_000_000;
+/// A step that has kept failing for this long is an obstacle, until it has not failed for that long.
+pub const LASTING_TROUBLE_US: u64 = 5_000_000;
+pub const FORGOTTEN_TROUBLE_US: u64 = 120_000_000;
 /// In a slow head, a stall that is shorter than this is shown as more of the same.
 pub const BRIEF_STALL_US: u64 = 5_000_000;
 /// A member that has not looked at a stall for this long was paused, or had no leader.

@@ -2,22 +2,14 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use headwater_format::limits::MAX_PARCEL_BYTES;
 use headwater_format::{Chunk, Undecodable, decode, encode};
 
-use crate::jobs::fetch::REPLY_BYTES;
-use crate::message::{Fetch, MAX_MESSAGE_BYTES, Message, Slice};
+use crate::message::{Message, MessageKind, Slice};
+use crate::sizes::most_bytes;
 
-/// The place of `Message::Slice` among the variants.
-const SLICE_TAG: u8 = 13;
+const SLICE_TAG: u8 = MessageKind::Slice as u8;
 /// A chunk that shares a message's bytes keeps them all alive, so a small one gets its own.
 const LEAST_SHARE: usize = 4;
-
-/// Likewise for `Message::Fetched`, and for `Message::Seals`, which may list 16 full parcels' hashes.
-const FETCHED_TAG: u8 = 11;
-const SEALS_TAG: u8 = 18;
-/// Room for a full parcel, or a full list of certificates.
-const MOST_USUAL_BYTES: usize = 2 * MAX_PARCEL_BYTES;
 
 /// The encoding of the message with this slice, in pieces.
 pub fn encode_slice(slice: &Slice) -> impl Iterator<Item = Bytes> {
@@ -60,27 +52,15 @@ pub enum BadMessage {
     Undecodable(#[from] Undecodable),
 }
 
-/// The most that an honest member sends in a message that starts like this one.
-fn most_bytes(message: &[u8]) -> usize {
-    // By their place in `Found`: rounds, a checkpoint's index, history, and rounds in two more forms.
-    let is_long = |found| matches!(found, 0 | 1 | 3 | 7 | 9);
-    match message.split_first() {
-        Some((&FETCHED_TAG, mut rest)) => match <(Fetch, u8)>::deserialize(&mut rest) {
-            Ok((_, found)) if is_long(found) => MAX_MESSAGE_BYTES,
-            _ => 2 * REPLY_BYTES,
-        },
-        Some((&SEALS_TAG, _)) => 2 * MOST_USUAL_BYTES,
-        _ => MOST_USUAL_BYTES,
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use headwater_format::limits::MAX_PARCEL_BYTES;
     use headwater_format::{Parcel, Seal};
     use headwater_store::Offer;
 
     use super::*;
-    use crate::message::Found;
+    use crate::message::{Fetch, Found};
+    use crate::sizes::REPLY_BYTES;
 
     fn slice(sizes: &[usize]) -> Slice {
         let chunks = sizes.iter().flat_map(|&size| Chunk::pack([&vec![7; size][..]])).collect();

@@ -249,18 +249,18 @@ impl World {
                     None => AnyEvent::LinkUp { link, node: crate::group::name_of(from) },
                 })
             }
+            Packet::Bytes(bytes) if incarnation.is_none() => {
+                let message = decode(&bytes).expect("a message decodes as it was encoded");
+                Some(AnyEvent::Message { link: end.link?, message: self.as_from_mate(message) })
+            }
             Packet::Bytes(bytes) => {
-                let (link, why) = (end.link?, "a message decodes as it was encoded");
-                Some(match incarnation {
-                    Some(_) => AnyEvent::Member(Event::Message {
-                        link,
-                        message: self.as_from_peer(from, decode(&bytes).expect(why)),
-                    }),
-                    None => AnyEvent::Message {
-                        link,
-                        message: self.as_from_mate(decode(&bytes).expect(why)),
-                    },
-                })
+                let (link, node) = (end.link?, end.node);
+                let Some(message) = self.take_from_peer(from, node, bytes) else {
+                    self.deliver(node, Event::Refused { link });
+                    self.close_link(link, true);
+                    return Some(AnyEvent::Member(Event::LinkDown { link }));
+                };
+                Some(AnyEvent::Member(Event::Message { link, message }))
             }
             Packet::Closed => {
                 let link = end.link?;
@@ -269,6 +269,24 @@ impl World {
                     AnyEvent::Member(Event::LinkDown { link })
                 }))
             }
+        }
+    }
+
+    /// As a real link decodes it. None if it is refused.
+    pub(crate) fn take_from_peer(
+        &mut self,
+        from: usize,
+        to: usize,
+        bytes: Vec<u8>,
+    ) -> Option<Message> {
+        if self.nodes[to].refuses_above.is_some_and(|most| bytes.len() > most) {
+            return None;
+        }
+        let may_be_false = self.nodes[from].lies || self.extremes.is_some();
+        match Message::decode_shared(&bytes.into()) {
+            Ok(message) => Some(self.as_from_peer(from, message)),
+            Err(_) if may_be_false => None,
+            Err(why) => panic!("node {to} refuses a message of honest node {from}: {why}"),
         }
     }
 

@@ -106,6 +106,8 @@ pub struct Node {
     pub processor: Option<Processor>,
     /// A link to a peer breaks at any message of its own that is longer.
     pub breaks_links_above: Option<usize>,
+    /// It takes no longer message from a peer, as if its limits were wrong.
+    pub refuses_above: Option<usize>,
     /// `bandwidth_to_peers` holds only on the way to this node.
     pub thin_only_to: Option<usize>,
     /// The bytes of the longest message that it has sent within its group.
@@ -182,6 +184,7 @@ impl Node {
             processor: None,
             has_steady_syncs: false,
             breaks_links_above: None,
+            refuses_above: None,
             thin_only_to: None,
             longest_to_mate: 0,
             longest_to_peer: 0,

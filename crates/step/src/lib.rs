@@ -19,8 +19,8 @@ mod rig;
 
 pub use checks::{CheckedChunk, ChunkId, Unchecked};
 pub use lanes::{
-    HEAVY_ROUND_TRANSFERS, Lanes, MAX_OPEN_WEIGHT, Parcels, Placed, RoundSize, SLICE_BYTES,
-    STREAMS_PER_ROUND, Statement, WholeRound, weight,
+    HEAVY_ROUND_TRANSFERS, Lanes, MAX_OPEN_WEIGHT, MAX_STREAMED_WEIGHT, MOST_ASKS, Parcels, Placed,
+    RoundSize, SLICE_BYTES, STREAMS_PER_ROUND, Statement, WholeRound, weight,
 };
 pub use message::{Announced, MAX_LISTED_CERTIFICATES, Message, Offence, Slice};
 pub use pacing::Pacer;

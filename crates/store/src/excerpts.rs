@@ -11,7 +11,7 @@ use crate::{Database, HistoryError, Horizon, MOST_UNCERTIFIED, Party};
 /// A reply ends at the first certificate past this size.
 const REPLY_BYTES: usize = 4 << 20;
 /// More than all sources together can leave between two certificates, as history is filled in.
-pub(crate) const MOST_LINKS: u64 = 24 * MOST_UNCERTIFIED;
+pub const MOST_LINKS: u64 = 24 * MOST_UNCERTIFIED;
 const DOWNLOADS_AHEAD: usize = 16;
 
 impl Database {

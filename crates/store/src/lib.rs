@@ -53,6 +53,7 @@ pub use checkpoint::{MAX_PIECE_BYTES, checkpoint_digest, piece_hash};
 pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
+pub use excerpts::MOST_LINKS;
 pub use feed_items::{hide_sub_accounts, payment};
 pub use history::{
     Backlog, Balances, Caller, Download, ERRANDS_AT_ONCE, Errand, FalseRound, Filled, HistoryError,

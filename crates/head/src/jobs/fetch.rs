@@ -11,10 +11,10 @@ use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
 
 use super::load::anchor;
-use crate::message::{Fetch, FetchedRound, Found, MAX_MESSAGE_BYTES, Onward};
+use crate::message::{Fetch, FetchedRound, Found, FoundKind, Onward};
+use crate::sizes::{MOST_PIECES, REPLY_BYTES};
 use crate::unwritten::Unwritten;
 
-pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
 const LEAST_PACKED_BYTES: usize = 256 << 10;
 /// Only addresses repeat, and a quick level finds them.
 const PACKING_LEVEL: i32 = -3;
@@ -81,6 +81,7 @@ pub(crate) fn find(
         Fetch::Pieces { checkpoint, from } => {
             let (mut pieces, mut bytes) = (Vec::new(), 0);
             while bytes < REPLY_BYTES
+                && pieces.len() < MOST_PIECES
                 && let Some(piece) = db.piece(checkpoint, from as usize + pieces.len())?
             {
                 bytes += piece.len();
@@ -92,7 +93,7 @@ pub(crate) fn find(
 }
 
 /// The head stands still while a lone member fetches rounds, and this nearly halves them.
-fn packed(found: Found) -> Found {
+pub(crate) fn packed(found: Found) -> Found {
     let is_large = encoded_len(&found) >= LEAST_PACKED_BYTES;
     let packed = is_large.then(|| zstd::bulk::compress(&encode(&found), PACKING_LEVEL).ok());
     packed.flatten().map_or(found, Found::Packed)
@@ -102,7 +103,7 @@ fn packed(found: Found) -> Found {
 pub(crate) fn unpacked(found: Found) -> Found {
     let Found::Packed(frame) = found else { return found };
     let size = zstd::zstd_safe::get_frame_content_size(&frame).ok().flatten();
-    let size = size.filter(|size| *size <= MAX_MESSAGE_BYTES as u64);
+    let size = size.filter(|size| *size <= FoundKind::Rounds.most_bytes() as u64);
     let bytes = size.and_then(|size| zstd::bulk::decompress(&frame, size as usize).ok());
     bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or(Found::Nothing)
 }
@@ -204,7 +205,7 @@ fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&O
 #[test]
 fn a_packed_reply_unpacks_to_no_more_than_a_message_may_have() {
     let [fitting, huge] =
-        [REPLY_BYTES, MAX_MESSAGE_BYTES].map(|it| Found::Pieces(vec![vec![7; it]]));
+        [REPLY_BYTES, FoundKind::Rounds.most_bytes()].map(|it| Found::Pieces(vec![vec![7; it]]));
     assert!(encoded_len(&packed(fitting.clone())) < LEAST_PACKED_BYTES);
     assert!(unpacked(packed(fitting.clone())) == fitting);
     assert!(unpacked(packed(huge)) == Found::Nothing);

@@ -5,7 +5,8 @@ use std::{io, ops::Range, sync::Arc};
 use headwater_format::{Certificate, Manifest, encoded_len};
 use headwater_store::{Database, FetchedRound};
 
-use super::fetch::{REPLY_BYTES, VerifiedRound, with_transfers};
+use super::fetch::{VerifiedRound, with_transfers};
+use crate::sizes::REPLY_BYTES;
 
 /// What the disk must lead to.
 #[derive(Clone)]

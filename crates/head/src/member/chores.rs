@@ -37,6 +37,8 @@ impl Keeper {
             out: &self.out,
             life: &self.life,
             links: &self.links,
+            refusals: &self.refusals,
+            fetching: self.catch_up.trouble,
             intake: &self.intake,
             reads: &self.reads,
             lanes: voter.map(|voter| &voter.lanes),

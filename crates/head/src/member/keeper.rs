@@ -30,6 +30,7 @@ use crate::retirements::Retirements;
 use crate::stall::{Closers, OwedProposals, OwnWord};
 use crate::staying::Staying;
 use crate::sync::{CatchUp, Filling, Mate, Mending, Serving, SkippedCopying, Source, Target};
+use crate::trouble::Refusals;
 use crate::votes::Votes;
 
 pub(super) struct Keeper {
@@ -37,6 +38,7 @@ pub(super) struct Keeper {
     pub out: Outbox,
     pub life: Lifecycle,
     pub links: Links,
+    pub refusals: Refusals,
     pub mates: Vec<Mate>,
     /// By bit: the peers that its node could call, while it follows.
     pub paths: u16,
@@ -96,6 +98,7 @@ impl Keeper {
         let mut keeper = Self {
             out: Outbox::new(now),
             links: Links::new(identity.clone()).knowing(&summary),
+            refusals: Refusals::default(),
             mates: Vec::new(),
             paths: 0,
             retirements: Retirements::new(identity.clone(), &summary),

@@ -18,11 +18,13 @@ use crate::config::{Identity, LinkId};
 use crate::executor::Executor;
 use crate::jobs::Task;
 use crate::jobs::checkpoint::Downloaded;
-use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound, unpacked};
+use crate::jobs::fetch::{VerifiedRound, unpacked};
 use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
+use crate::sizes::REPLY_BYTES;
 use crate::timing::{FETCH_TIMEOUT_US, LOST_REPLY_US, NEXT_SOURCE_US, backed_off_us};
+use crate::trouble::Trouble;
 
 /// A certified round, and a checkpoint from which it can be reached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,6 +75,8 @@ pub(crate) struct CatchUp {
     /// Sources that had nothing, stayed silent or lied, since the last full reply.
     failures: usize,
     time_outs: usize,
+    /// Since the last reply that was of any use.
+    pub trouble: Trouble,
     retry_at_us: u64,
     asked: Option<Asked>,
     /// Requests that have had no reply, also those whose time ran out. Each has the time
@@ -106,6 +110,7 @@ impl CatchUp {
             turn: 0,
             failures: 0,
             time_outs: 0,
+            trouble: Trouble::default(),
             retry_at_us: 0,
             asked: None,
             unanswered: Vec::new(),
@@ -164,7 +169,7 @@ impl CatchUp {
         if !is_ready || target.number <= executed || out.has_log_failed() {
             (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
-                (self.failures, self.time_outs) = (0, 0);
+                (self.failures, self.time_outs, self.trouble) = Default::default();
                 self.chooser.forgive_all();
             }
             return;
@@ -283,6 +288,7 @@ impl CatchUp {
 
     fn try_next_source(&mut self, out: &mut Outbox) {
         self.failures += 1;
+        self.trouble.strike(out.now_us());
         self.retry_at_us = out.now_us() + NEXT_SOURCE_US;
         self.end_turn(out);
     }
@@ -297,6 +303,7 @@ impl CatchUp {
 
     /// A trickle is of use, but must not keep this member from a checkpoint that others have.
     fn on_delivered(&mut self, delivery: Delivery, out: &mut Outbox) {
+        self.trouble = Trouble::default();
         if delivery.is_full {
             self.failures = 0;
         }
@@ -458,7 +465,7 @@ impl CatchUp {
 
     /// A follower's own log has got it further, so sources may have failed only by coming second.
     pub fn on_overtaken(&mut self) {
-        self.failures = 0;
+        (self.failures, self.trouble) = Default::default();
     }
 }
 

@@ -11,6 +11,7 @@ use super::Mate;
 use crate::config::LinkId;
 use crate::interface::Effect;
 use crate::message::{Fetch, Found, Message};
+use crate::notice::Notice;
 use crate::outbox::Outbox;
 use crate::timing::OFFER_TIMEOUT_US;
 
@@ -24,15 +25,22 @@ pub(super) struct Asker {
     pub link: LinkId,
     pub asked: Fetch,
     pub is_guest: bool,
+    pub is_mate: bool,
 }
 
 impl Asker {
     pub fn reply(self, found: Found, out: &mut Outbox) {
-        let Self { link, asked, is_guest } = self;
-        let message = match is_guest {
+        let Self { link, asked, is_guest, is_mate } = self;
+        let with = |found| match is_guest {
             true => Message::Served { asked, found },
             false => Message::Fetched { asked, found },
         };
+        let mut message = with(found);
+        // The asker would drop the link, with the votes on it.
+        if !is_mate && !message.fits() {
+            out.notify(Notice::CannotServe(format!("{asked:?} is too long for a message")));
+            message = with(Found::Nothing);
+        }
         out.push(Effect::Send { links: vec![link], message });
     }
 }

@@ -14,9 +14,10 @@ use crate::config::LinkId;
 use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::links::Links;
-use crate::message::{Fetch, Found, MAX_BALLAST_BYTES, Message, Offence};
+use crate::message::{Fetch, Found, Message, Offence};
 use crate::notice::Notice;
 use crate::outbox::Outbox;
+use crate::sizes::MAX_BALLAST_BYTES;
 
 /// An honest peer waits for each reply, but asks again after a time-out.
 const MAX_RUNNING_FETCHES: usize = 8;
@@ -97,7 +98,8 @@ impl Serving {
             out.notify(Notice::CannotServe(error.to_string()));
             Found::Nothing
         });
-        let asker = Asker { link, asked, is_guest: self.guests.has(link) };
+        let is_mate = peer.is_none() && !self.joiners.has(link);
+        let asker = Asker { link, asked, is_guest: self.guests.has(link), is_mate };
         match (peer, found) {
             (Some(peer), _) if !asker.is_guest && links.link_to(peer) != Some(link) => {}
             (Some(peer), Found::History(lack @ (Offer::Nothing | Offer::Gone))) => {

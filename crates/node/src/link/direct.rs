@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::task::AtomicWaker;
 use headwater_format::decode;
 use headwater_group as group;
-use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
+use headwater_head::{Event, LinkId, MAX_ORDERED_BYTES, Message};
 use tokio::sync::oneshot;
 
 use super::frame::EMPTY_FRAME;
@@ -54,7 +54,7 @@ impl Direct {
     /// Only a peer has a connection for bulk data.
     pub fn new(stream: Stream, wants_bulk: Option<oneshot::Sender<()>>) -> Self {
         let is_mate = wants_bulk.is_none();
-        let limit = if is_mate { MAX_GROUP_MESSAGE_BYTES } else { MAX_MESSAGE_BYTES };
+        let limit = if is_mate { MAX_GROUP_MESSAGE_BYTES } else { MAX_ORDERED_BYTES };
         let (wire, bell) = (Wire::new(stream, limit), Arc::<Bell>::default());
         let waker = Waker::from(bell.clone());
         Self { wire, bell, waker, is_blocked: false, is_mate, wants_bulk }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Error, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -18,9 +18,10 @@ use headwater_group::Event;
 use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tracing::info;
+use tracing::{info, warn};
 
 use super::direct::Direct;
+use super::frame::is_refusal;
 use super::pump::{Cargo, Feed, HEAVY_BYTES, Outgoing, Pump, pump};
 use super::secure::{Stream, in_time};
 use super::wire::{Wire, describe};
@@ -44,6 +45,15 @@ pub enum Remote {
 impl Remote {
     pub fn peer(&self) -> Option<usize> {
         if let Self::Peer { peer, .. } = self { Some(*peer) } else { None }
+    }
+
+    pub fn log_loss(&self, link: LinkId, error: &Error) {
+        let (why, what) = (describe(error), "link down, as a message was refused");
+        match self {
+            _ if !is_refusal(error) => self.log(link, Some(&why), "link down"),
+            Self::Peer { peer, .. } => warn!(peer, link, why, "{what}"),
+            Self::Mate { node } => warn!(node, link, why, "{what}"),
+        }
     }
 
     /// Followers call every few seconds, so their links are not worth a line.
@@ -73,7 +83,7 @@ pub struct Link {
     loans: Option<mpsc::UnboundedSender<Loan>>,
     closing: Option<oneshot::Sender<Option<Box<Direct>>>>,
     /// Why the task has ended.
-    ended: oneshot::Receiver<String>,
+    ended: oneshot::Receiver<Error>,
 }
 
 impl Link {
@@ -142,7 +152,7 @@ impl Link {
             return Ok(());
         }
         match self.ended.poll_unpin(&mut Context::from_waker(direct.waker())) {
-            Poll::Ready(why) => bail!(why.unwrap_or_else(|_| "this node has fallen silent".into())),
+            Poll::Ready(why) => Err(why.unwrap_or_else(|_| anyhow!("this node has fallen silent"))),
             Poll::Pending => Ok(()),
         }
     }
@@ -187,7 +197,7 @@ pub async fn keep(
         biased;
         direct = &mut closed => direct,
         result = &mut pumping => {
-            let why = result.err().map_or("it was closed".into(), |error| describe(&error));
+            let why = result.err().unwrap_or_else(|| anyhow!("it was closed"));
             if !is_peer {
                 let _ = inputs.send(Input::LinkDown { link: id, why }).await;
                 return;

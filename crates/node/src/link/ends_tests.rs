@@ -17,7 +17,8 @@ use super::ends::{Second, keep};
 use super::frame::EMPTY_FRAME;
 use super::pump::HEAVY_BYTES;
 use super::tests::{identity, meet};
-use super::{Addresses, Link, Mesh, Remote, Stream, describe, frame};
+use super::wire::describe;
+use super::{Addresses, Link, Mesh, Remote, Stream, frame};
 use crate::driver::Input;
 
 pub struct End {

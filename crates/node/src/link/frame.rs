@@ -1,10 +1,12 @@
 //! A link carries frames: a length of four bytes, little-endian, and one encoded value.
 
-use anyhow::{Result, ensure};
+use std::fmt;
+
+use anyhow::{Error, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use headwater_format::{decode, encode, encoded_len};
-use headwater_head::Message;
+use headwater_format::{Undecodable, decode, encode, encoded_len};
+use headwater_head::{BadMessage, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub const LENGTH_BYTES: usize = 4;
@@ -32,16 +34,42 @@ pub async fn read_frame<T: BorshDeserialize>(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
 ) -> Result<T> {
+    Ok(decode(&read_body(reader, max_bytes).await?)?)
+}
+
+/// The reply in a call.
+pub async fn read_message(reader: &mut (impl AsyncRead + Unpin)) -> Result<Message> {
+    Ok(Message::decode_shared(&read_body(reader, MAX_MESSAGE_BYTES).await?.into())?)
+}
+
+async fn read_body(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Vec<u8>> {
     let mut length = [0; LENGTH_BYTES];
     reader.read_exact(&mut length).await?;
     let mut bytes = vec![0; checked_length(length, max_bytes)?];
     reader.read_exact(&mut bytes).await?;
-    Ok(decode(&bytes)?)
+    Ok(bytes)
+}
+
+#[derive(Debug)]
+struct TooLong {
+    length: usize,
+    max_bytes: usize,
+}
+
+impl fmt::Display for TooLong {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "it sent a message of {} bytes; the limit is {}", self.length, self.max_bytes)
+    }
+}
+
+/// Whether a message has come that this node does not take. No fault of a network does that.
+pub fn is_refusal(error: &Error) -> bool {
+    error.is::<TooLong>() || error.is::<BadMessage>() || error.is::<Undecodable>()
 }
 
 pub fn checked_length(length: [u8; LENGTH_BYTES], max_bytes: usize) -> Result<usize> {
     let length = u32::from_le_bytes(length) as usize;
-    ensure!(length <= max_bytes, "it sent a message of {length} bytes; the limit is {max_bytes}");
+    ensure!(length <= max_bytes, TooLong { length, max_bytes });
     Ok(length)
 }
 

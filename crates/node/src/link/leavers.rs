@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::select_ok;
-use headwater_head::{
-    CALL_US, Event, Fetch, Found, Incarnation, Leaver, MAX_MESSAGE_BYTES, Message,
-};
+use headwater_head::{CALL_US, Event, Fetch, Found, Incarnation, Leaver, Message};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
+use tracing::warn;
 
-use super::frame::{frame, read_frame};
+use super::frame::{frame, is_refusal, read_frame, read_message};
 use super::peers::MAX_WELCOME_BYTES;
 use super::{Identity, connect, in_time};
 
@@ -18,6 +17,11 @@ use super::{Identity, connect, in_time};
 pub async fn ask(leaver: Leaver, addresses: Vec<String>, asked: Fetch) -> Event {
     let link = leaver.link();
     let reply = timeout(Duration::from_micros(CALL_US), call(leaver, &addresses, asked)).await;
+    if let Ok(Err(error)) = &reply
+        && is_refusal(error)
+    {
+        warn!(%error, "the reply of a firm that has left was refused");
+    }
     Event::FromLeaver {
         link,
         asked,
@@ -38,7 +42,7 @@ async fn call(leaver: Leaver, addresses: &[String], asked: Fetch) -> Result<Foun
     let _welcome: Message = in_time(read_frame(&mut stream, MAX_WELCOME_BYTES)).await?;
     stream.write_all(&frame(&Message::Fetch(asked))).await?;
     stream.flush().await?;
-    match read_frame(&mut stream, MAX_MESSAGE_BYTES).await? {
+    match read_message(&mut stream).await? {
         Message::Served { found, .. } => Ok(found),
         _ => bail!("it sent something else"),
     }

@@ -21,7 +21,7 @@ mod tls;
 mod wire;
 
 pub use ends::{Link, Loan, Remote};
-pub use frame::frame;
+pub use frame::{frame, is_refusal};
 pub use handshake::{GuestCondition, Identity};
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use parties::{Beside, Contact, Parties, Proven, Turn};
@@ -32,4 +32,4 @@ pub use secure::{
     Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time, spoken_version,
 };
 pub use tls::seed_randomness;
-pub use wire::{SENT_BYTES, describe};
+pub use wire::SENT_BYTES;

@@ -8,16 +8,15 @@ use futures_util::future::select_ok;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Manifest, SecretKey};
 use headwater_group::Event;
-use headwater_head::{
-    CALL_US, Fetch, Incarnation, Leaver, LinkId, MAX_MESSAGE_BYTES, Message, call_link,
-};
+use headwater_head::{CALL_US, Fetch, Incarnation, Leaver, LinkId, Message, call_link};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
-use super::frame::{frame, read_frame};
+use super::frame::{frame, is_refusal, read_frame, read_message};
 use super::{Identity, Mesh, connect, in_time};
 use crate::driver::{Input, Inputs};
 
@@ -145,9 +144,15 @@ impl Peers {
                 stream.write_all(&frame(&message)).await?;
                 stream.flush().await?;
                 // While this call lasts, a second would only share the line with it.
-                let mut reply = std::pin::pin!(read_frame(&mut stream, MAX_MESSAGE_BYTES));
+                let mut reply = std::pin::pin!(read_message(&mut stream));
                 let reply = loop {
                     match timeout(STILL_CALLING_GAP, &mut reply).await {
+                        Ok(Err(error)) if is_refusal(&error) => {
+                            warn!(peer, %error, "the reply in a call was refused");
+                            let event = headwater_head::Event::Refused { link: call_link(peer) };
+                            _ = inputs.send(event.into()).await;
+                            return Err(error);
+                        }
                         Ok(reply) => break reply?,
                         Err(_) => {
                             let event = headwater_head::Event::Receiving { link: call_link(peer) };

@@ -157,7 +157,7 @@ impl<P: Parties> Links<P> {
                 biased;
                 () = ends::keep(link, remote, stream, second, &links.inputs) => {}
                 Some(Err(error)) = beside => {
-                    let _ = links.inputs.send(Input::LinkDown { link, why: describe(&error) }).await;
+                    let _ = links.inputs.send(Input::LinkDown { link, why: error }).await;
                 }
             }
             links.counts.send_modify(|counts| *counts.entry(name).or_default() -= 1);

@@ -21,7 +21,8 @@ use crate::driver::{Input, Inputs};
 
 /// A peer further behind than this loses its link, and catches up over the next one.
 /// Broadcasts share their bytes, so this is about the bound for all links together.
-pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+pub const MAX_QUEUED_BYTES: usize = 128 << 20;
+const _: () = assert!(MAX_MESSAGE_BYTES < MAX_QUEUED_BYTES, "no one message ends a link");
 /// Received, and not yet taken by the core. One larger message may wait alone.
 const MAX_UNREAD_BYTES: usize = 4 << 20;
 /// A mate's frame of this size takes its connection off the driver's thread, for at least that long.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::encoded_len;
+use headwater_format::{encode, encoded_len};
 use headwater_group::Event as AnyEvent;
 use headwater_head::{Event, Incarnation, LinkId, Message};
 
@@ -57,8 +57,8 @@ impl World {
         }
         self.paths
             .reach_if(matches!(answer, Message::Served { .. }), "group: a follower asked a peer");
-        let (answer, message) =
-            (self.as_from_peer(far, answer), message.map(|it| self.as_from_peer(caller, it)));
+        let Some(answer) = self.take_from_peer(far, caller, encode(&answer)) else { return };
+        let message = message.and_then(|it| self.take_from_peer(caller, far, encode(&it)));
         let arrives_us = delay_us + self.carry_to_peer(far, caller, encoded_len(&answer)).end;
         let called = AnyEvent::Called { peer: self.nodes[far].member, message: answer };
         self.schedule(caller, arrives_us, Task::Group(called));

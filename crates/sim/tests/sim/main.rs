@@ -31,6 +31,7 @@ mod holding_back;
 mod horizons;
 mod hung_history;
 mod junk;
+mod large_rounds;
 mod late_orders;
 mod leaders;
 mod lists;

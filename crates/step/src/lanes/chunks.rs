@@ -16,7 +16,7 @@ use crate::message::Announced;
 pub(super) const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PARCEL_BYTES;
 
 /// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
-pub fn weight(bytes: usize, transfers: usize) -> usize {
+pub const fn weight(bytes: usize, transfers: usize) -> usize {
     bytes + 256 * transfers
 }
 

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
+use headwater_format::limits::{MAX_APPROVED, MAX_ASSETS, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
 use headwater_format::{
     Chunk, Parcel, PartSignature, Proposals, Round, Seal, SealVersion, hash_of, lane_order,
 };
@@ -22,13 +22,13 @@ use headwater_mutants::mutant;
 
 use self::chunks::MAX_WEIGHT_UNDER_CHECK;
 pub use self::chunks::weight;
-pub use self::parcels::{MAX_OPEN_WEIGHT, Parcels};
+pub use self::parcels::{MAX_OPEN_WEIGHT, MAX_STREAMED_WEIGHT, Parcels};
 use self::receiving::Receiving;
 use self::round_size::LARGEST_BATCH;
 pub use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
 use self::routes::{Route, Routes};
-pub use self::sending::SLICE_BYTES;
 use self::sending::Sending;
+pub use self::sending::{MOST_ASKS, SLICE_BYTES};
 use crate::checks::{CheckedChunk, ChunkId};
 use crate::headway::{Coming, Headway};
 use crate::message::{Announced, Offence, Slice};
@@ -529,8 +529,17 @@ impl Lanes {
 }
 
 fn check_seal(seal: &Seal, votes: &Tally) -> Result<(), Offence> {
+    check_proposals(seal)?;
+    votes.check_round_is_near(seal.round)
+}
+
+/// Longer lists would have honest members pass on a round that no message can hold.
+fn check_proposals(seal: &Seal) -> Result<(), Offence> {
     if seal.proposals.deposits.len() > MAX_APPROVED {
         return Err("it proposed too many deposits");
     }
-    votes.check_round_is_near(seal.round)
+    if seal.proposals.amend.as_ref().is_some_and(|it| it.most_owned.len() > MAX_ASSETS) {
+        return Err("it proposed limits for too many assets");
+    }
+    Ok(())
 }

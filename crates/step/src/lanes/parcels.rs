@@ -14,7 +14,7 @@ use crate::message::Offence;
 /// The most that a member lets its clients have waiting.
 pub const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
-const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PARCEL_BYTES;
+pub const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PARCEL_BYTES;
 
 #[derive(Default)]
 struct Tail {

@@ -15,7 +15,7 @@ use crate::ports::{Out, Peers};
 /// and larger ones keep a round waiting for one relay's upload.
 pub const SLICE_BYTES: usize = 32 * 1024;
 /// A peer asks when a chunk is late, and again if the relay's bytes then come first, and are false.
-const MOST_ASKS: u8 = 2;
+pub const MOST_ASKS: u8 = 2;
 
 struct Owed {
     id: ChunkId,

@@ -1,6 +1,6 @@
 //! The routes and the limits of heavy lanes, which the simulator's small worlds do not reach.
 
-use headwater_format::{Hash, Signature};
+use headwater_format::{AmendProposal, Asset, Hash, Signature};
 use headwater_mutants::with_mutant;
 
 use super::*;
@@ -216,4 +216,22 @@ fn a_heavy_tail_reaches_a_new_link_as_bulk_data_and_is_owed_once_however_often()
     }
     rig.lanes.on_want(1, firsts, &rig.links, &mut rig.out);
     assert_eq!(rig.out.sent().len(), 1);
+}
+
+#[test]
+fn a_seal_has_no_more_limits_than_a_head_has_assets() {
+    let is_taken = |assets| {
+        let most_owned = vec![(Asset::COIN, 1); assets];
+        let amend = Some(Box::new(AmendProposal { manifest: <_>::default(), most_owned }));
+        let seal = Seal {
+            round: 1,
+            version: SealVersion::V3(<_>::default()),
+            chunks: Vec::new(),
+            clock_ms: 0,
+            final_height: 0,
+            proposals: Proposals { amend, ..Proposals::default() },
+        };
+        check_proposals(&seal).is_ok()
+    };
+    assert_eq!([MAX_ASSETS, MAX_ASSETS + 1].map(is_taken), [true, false]);
 }
