@@ -18,15 +18,25 @@ use crate::outbox::Outbox;
 /// Follows a watched transfer's bytes in the log, so that nothing else can take them for a transfer.
 pub(super) const WATCHED: &[u8] = b"only watched";
 
+const RECALLED_AT_ONCE: usize = 512;
+
 /// All that a transfer of the lane can rest on, besides the lane and the certified rounds.
 #[derive(Default)]
 pub(in crate::intake) struct Makers {
     uncertified: Vec<Arc<Round>>,
     /// Those that were skipped or undone. Each is kept until so many of the lane's have ended.
     strays: VecDeque<(u64, Bytes)>,
-    /// Those that the log lacks, by what they make. It is worked out only in a stall.
-    unlogged: Option<HashMap<EntryId, Checked>>,
+    /// It is worked out only in a stall.
+    unlogged: Option<Unlogged>,
     has_new_rounds: bool,
+}
+
+/// The makers that the log lacks.
+struct Unlogged {
+    /// They share the bytes of their rounds.
+    all: Vec<Bytes>,
+    /// For each output, its maker's place among those. A transfer may have hundreds.
+    places: HashMap<EntryId, u32>,
 }
 
 impl Makers {
@@ -68,13 +78,14 @@ impl Logged {
     pub(super) fn watch_makers_of(&mut self, transfers: &[Checked], out: &mut Outbox) {
         let mut unlogged = self.makers.unlogged.take().unwrap_or_else(|| self.unlogged_makers());
         transfers.iter().flat_map(|it| self.orphans.made_by(it)).for_each(|id| {
-            unlogged.remove(&id);
+            unlogged.places.remove(&id);
         });
         let mut inputs: Vec<_> = transfers.iter().flat_map(Checked::inputs).copied().collect();
         let mut makers = Vec::new();
         while let Some(input) = inputs.pop().filter(|_| !mutant("watch-no-makers")) {
-            let Some(maker) = unlogged.remove(&input) else { continue };
-            self.orphans.made_by(&maker).for_each(|id| _ = unlogged.remove(&id));
+            let Some(place) = unlogged.places.remove(&input) else { continue };
+            let maker = Checked::recall(&unlogged.all[place as usize]);
+            self.orphans.made_by(&maker).for_each(|id| _ = unlogged.places.remove(&id));
             inputs.extend(maker.inputs());
             makers.push([maker.bytes(), WATCHED].concat());
         }
@@ -97,18 +108,19 @@ impl Logged {
         }
     }
 
-    fn unlogged_makers(&self) -> HashMap<EntryId, Checked> {
+    fn unlogged_makers(&self) -> Unlogged {
         let Makers { uncertified, strays, .. } = &self.makers;
         let all = applied_in(uncertified).into_iter().chain(strays.iter().map(|it| it.1.clone()));
-        let mut makers = HashMap::default();
-        for maker in recall_shared(all) {
-            makers.extend(self.orphans.made_by(&maker).map(|id| (id, maker.clone())));
+        let (all, mut places) = (Vec::from_iter(all), HashMap::default());
+        let makers = all.chunks(RECALLED_AT_ONCE).flat_map(|some| recall_shared(some.to_vec()));
+        for (place, maker) in (0..).zip(makers) {
+            places.extend(self.orphans.made_by(&maker).map(|id| (id, place)));
         }
-        if !makers.is_empty() {
+        if !places.is_empty() {
             let logged = self.transfers.values().flat_map(|it| self.orphans.made_by(&it.checked));
-            logged.for_each(|id| _ = makers.remove(&id));
+            logged.for_each(|id| _ = places.remove(&id));
         }
-        makers
+        Unlogged { all, places }
     }
 
     /// Stops watching those on which no logged transfer rests any more.

@@ -4,6 +4,8 @@
 //! however old, can contradict an answer, and every start may offer all that its log has.
 
 mod makers;
+#[cfg(all(test, target_os = "linux"))]
+mod memory_tests;
 mod orphans;
 mod review;
 

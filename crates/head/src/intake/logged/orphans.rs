@@ -4,13 +4,13 @@
 
 use std::collections::VecDeque;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use headwater_format::{Answer, EntryId, HeadId, Invalid, Rejection, TransferId};
 use headwater_mutants::mutant;
 use headwater_state::Checked;
 use headwater_store::{PaidOut, Skipped};
 
-use super::Logged;
+use super::{Logged, Transfer};
 use crate::evidence::Evidence;
 
 /// A spender is in the lane soon after its maker, or never.
@@ -28,6 +28,19 @@ enum Void {
     PaidOut(EntryId),
     /// It was rejected, as it spends such an entry.
     TooLate(TransferId),
+}
+
+impl Void {
+    fn start(&self) -> u64 {
+        match self {
+            Self::Entry(id) | Self::PaidOut(id) => start_of(&id.0),
+            Self::Transfer(id) | Self::TooLate(id) => start_of(&id.0),
+        }
+    }
+}
+
+fn start_of(id: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| id[at]))
 }
 
 #[derive(Default)]
@@ -135,13 +148,26 @@ impl Logged {
         if self.orphans.news.is_empty() || mutant("keep-the-orphans") {
             return;
         }
-        let mut waiting = HashMap::<_, Vec<_>>::default();
-        for (&number, transfer) in &self.transfers {
-            needs(&transfer.checked).for_each(|it| waiting.entry(it).or_default().push(number));
+        // There can be millions of inputs, so this has only a few bytes of each.
+        let mut waiting = Vec::new();
+        for (&number, Transfer { checked, .. }) in &self.transfers {
+            let ids = checked.inputs().iter().map(|it| &it.0).chain([&checked.id.0]);
+            waiting.extend(ids.map(|id| (start_of(id), number)));
         }
+        waiting.sort_unstable();
         while let Some(void) = self.orphans.news.pop() {
             let answer = if matches!(void, Void::PaidOut(_)) { PAID_OUT } else { NEVER_MADE };
-            waiting.remove(&void).into_iter().flatten().for_each(|it| self.end(it, answer));
+            let start = void.start();
+            let near = &waiting[waiting.partition_point(|it| it.0 < start)..];
+            for &(_, number) in near.iter().take_while(|it| it.0 == start) {
+                if self
+                    .transfers
+                    .get(&number)
+                    .is_some_and(|it| needs(&it.checked).any(|it| it == void))
+                {
+                    self.end(number, answer);
+                }
+            }
         }
     }
 }
