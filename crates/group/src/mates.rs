@@ -60,6 +60,9 @@ pub(crate) struct Mates {
     visitor: Option<LinkId>,
     /// The reports since it came. One that lost power never closes its link, and is not dialled again.
     visitor_reports: u32,
+    /// For each mate whose heartbeats arrive: how many times as long its link may be silent.
+    stretches: [Option<u32>; 2],
+    has_timed_out: bool,
     /// Whose links have gone since the replica last looked.
     lost: Vec<Seat>,
     report_at_us: u64,
@@ -77,6 +80,8 @@ impl Mates {
             seats: [None, None],
             visitor: None,
             visitor_reports: 0,
+            stretches: [None; 2],
+            has_timed_out: false,
             lost: Vec::new(),
             report_at_us: 0,
         };
@@ -284,11 +289,22 @@ impl Mates {
                 out.send(link.id, Body::Health(health));
             }
             link.unanswered += u32::from(is_due);
-            if link.unanswered > UNANSWERED_REPORTS {
+            let stretch = self.stretches[seat.index()];
+            if link.unanswered > UNANSWERED_REPORTS * stretch.unwrap_or(1) {
+                self.has_timed_out |= stretch.is_some();
                 self.disconnect(seat, "it has gone silent", out);
                 out.wake_by(0);
             }
         }
+    }
+
+    pub fn set_stretches(&mut self, stretches: [Option<u32>; 2]) {
+        self.stretches = stretches;
+    }
+
+    /// Whether it has dropped such a mate's link since the last call.
+    pub fn take_time_out(&mut self) -> bool {
+        std::mem::take(&mut self.has_timed_out)
     }
 
     fn drop_silent_visitor(&mut self, out: &mut Dispatch) {

@@ -132,6 +132,7 @@ impl Member {
             self.keeper.answer_reads(self.role.voter());
         }
         self.keeper.write_in_background();
+        self.keeper.executor.watch_job(&mut self.keeper.out);
         if self.keeper.are_chores_due() {
             self.do_chores();
         }

@@ -18,6 +18,8 @@ pub fn backed_off_us(first_us: u64, failures: usize) -> u64 {
 
 /// A group's leader whose work has stood still for this long is replaced.
 pub const STUCK_US: u64 = 2_000_000;
+/// How often a long round is looked at for progress.
+pub const STEPS_LOOK_US: u64 = STUCK_US / 8;
 /// While rounds run, all else looks at what they have changed this often.
 pub const CHORES_GAP_US: u64 = 10_000;
 /// With nothing to do, a member still looks around this often.

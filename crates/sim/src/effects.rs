@@ -8,6 +8,8 @@ use crate::world::{Action, World};
 use crate::{Lie, Verdict};
 
 const SLOW_DISK_US: u64 = 300_000;
+/// A long round shows progress this often.
+const STEP_US: u64 = 200_000;
 
 impl World {
     fn disk_delay_us(&mut self, node: usize) -> u64 {
@@ -77,7 +79,13 @@ impl World {
                     if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
                 let (now_us, processor) = (self.now_us(), self.nodes[node].processor.as_mut());
                 let processor = processor.filter(|_| job.kind() == JobKind::Execute);
+                let steps = processor.as_ref().filter(|it| !it.is_silent).and_then(|_| job.steps());
                 let delay_us = processor.map_or(delay_us, |it| it.run(job.transfers(), now_us));
+                for (after_us, steps) in
+                    (STEP_US..delay_us).step_by(STEP_US as usize).zip(steps.iter().cycle())
+                {
+                    self.schedule(node, after_us, Task::Step(steps.clone()));
+                }
                 self.schedule(node, delay_us, Task::Run(job));
             }
             Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}

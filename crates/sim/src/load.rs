@@ -13,15 +13,21 @@ pub struct Processor {
     /// From when a round is handed over, until an idle thread begins it.
     wake_us: u64,
     free_at_us: u64,
+    /// It shows no progress until a round is done.
+    pub(crate) is_silent: bool,
 }
 
 impl Processor {
     pub fn new(round_us: u64, transfer_us: u64) -> Self {
-        Self { round_us, transfer_us, wake_us: 0, free_at_us: 0 }
+        Self { round_us, transfer_us, wake_us: 0, free_at_us: 0, is_silent: false }
     }
 
     pub fn waking_in(self, wake_us: u64) -> Self {
         Self { wake_us, ..self }
+    }
+
+    pub fn silent(self) -> Self {
+        Self { is_silent: true, ..self }
     }
 
     /// Takes on a round behind those that it has, and returns how long that will take.

@@ -30,6 +30,7 @@ pub(crate) enum Task {
     Wake { at_us: u64 },
     Sync,
     Run(Job),
+    Step(headwater_state::Steps),
     KeepHistory,
     Dial,
     CallTower,
@@ -450,6 +451,7 @@ impl World {
                     self.plan_history(node);
                 }
             }
+            Task::Step(steps) => steps.take_one(),
             Task::Dial => self.dial(node),
             Task::CallTower => self.call_tower(node),
             Task::Beat => self.beat(node),

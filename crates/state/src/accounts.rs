@@ -15,6 +15,7 @@ use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
 
 use self::tree::{Leaves, Tree};
+use crate::Steps;
 use crate::image::{Pieces, damaged};
 
 /// In every piece of an image but the last. So many fit in the size of the other pieces.
@@ -141,9 +142,12 @@ impl Accounts {
         }
     }
 
-    pub fn write_root(&mut self, header: &mut Header) {
+    pub fn write_root(&mut self, header: &mut Header, steps: &Steps) {
         if let HeaderVersion::V3 { accounts, .. } = &mut header.version {
-            *accounts = self.tree.root(&|account| self.records.0[account].0);
+            *accounts = self.tree.root(&|account| {
+                steps.take_one();
+                self.records.0[account].0
+            });
         }
     }
 

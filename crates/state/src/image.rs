@@ -191,7 +191,7 @@ impl State {
         }
         state.book.finish_loading(&state.header)?;
         let mut rebuilt = state.header.clone();
-        state.accounts.write_root(&mut rebuilt);
+        state.accounts.write_root(&mut rebuilt, &state.steps);
         if rebuilt != state.header {
             return Err(damaged("its records are not those of its header"));
         }

@@ -28,6 +28,7 @@ mod schedule;
 mod shared;
 mod slab;
 mod stay;
+mod steps;
 mod table;
 mod turn;
 
@@ -55,6 +56,7 @@ pub use crate::room::Room;
 use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
 use crate::stay::PaidOut;
+pub use crate::steps::Steps;
 
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
@@ -71,6 +73,7 @@ pub struct State {
     checkpoint_transfers: u64,
     paid_out: PaidOut,
     frozen: Option<image::Frozen>,
+    steps: Steps,
 }
 
 impl State {
@@ -91,7 +94,12 @@ impl State {
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
             paid_out: PaidOut::default(),
             frozen: None,
+            steps: Steps::default(),
         }
+    }
+
+    pub fn steps(&self) -> Steps {
+        self.steps.clone()
     }
 
     pub fn header(&self) -> &Header {

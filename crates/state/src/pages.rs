@@ -90,7 +90,7 @@ impl Pages {
         let is_applied = round.transfers.iter().all(|it| self.apply(&it.transfer).is_some());
         self.book.close_round(&mut self.header);
         self.book.write_root(&mut self.header);
-        self.accounts.write_root(&mut self.header);
+        self.accounts.write_root(&mut self.header, &<_>::default());
         self.book.forget_pages_below(self.header.number);
         is_applied && self.header == round.header
     }

@@ -112,7 +112,7 @@ impl State {
         }
         let mut own = self.header.clone();
         self.book.write_root(&mut own);
-        self.accounts.write_root(&mut own);
+        self.accounts.write_root(&mut own, &self.steps);
         require_same(&own, &self.header)
     }
 

@@ -112,9 +112,12 @@ impl State {
             checked.len() - results.skipped.len()
         });
         let hashing = applied.hash(&self.header, &inputs.events);
+        self.steps.take_one();
         self.book.write_root(&mut self.header);
-        self.accounts.write_root(&mut self.header);
+        self.steps.take_one();
+        self.accounts.write_root(&mut self.header, &self.steps);
         results.debits = hashing.name_in(&mut self.header);
+        self.steps.take_one();
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }
@@ -164,6 +167,7 @@ impl State {
         next.iter().for_each(|one| one.prefetch());
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
             if position as usize == loaded {
+                self.steps.take_one();
                 self.book.prefetch(next);
                 (loaded, next) = (loaded + next.len(), take_group(&mut rest));
                 next.iter().for_each(|one| one.prefetch());

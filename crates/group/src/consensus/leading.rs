@@ -112,6 +112,16 @@ impl Consensus {
         self.leading.as_ref()?.rests_until_us
     }
 
+    /// How long it leads while its followers echo its beats, and answer nothing else.
+    pub fn set_patience(&mut self, patience_us: u64) {
+        self.patience_us = patience_us;
+    }
+
+    /// Whether that has run out since the last call.
+    pub fn take_time_out(&mut self) -> bool {
+        std::mem::take(&mut self.has_timed_out)
+    }
+
     /// The heir must sync the last entry, and then its vote.
     fn hand_over_us(&self) -> u64 {
         backed_off_us(HAND_OVER_US, self.failed_hand_overs)
@@ -225,12 +235,17 @@ impl Consensus {
         }
         let lonely_at_us = leading.heard_us.max(leading.echoed_us) + LONELY_US;
         let stuck_us =
-            if mutant("lead-with-stuck-replication") { 100 * STUCK_US } else { STUCK_US };
+            if mutant("lead-with-stuck-replication") { 100 * STUCK_US } else { self.patience_us };
         let stuck_at_us = leading.heard_us + stuck_us;
         let gives_up_at_us = if is_echoed { stuck_at_us } else { stuck_at_us.min(lonely_at_us) };
         if gives_up_at_us <= now_us {
+            self.has_timed_out = is_echoed;
             return self.resign(
-                if is_echoed { "no follower has answered for 2 s" } else { "it hears no follower" },
+                if is_echoed {
+                    "no follower has answered for too long"
+                } else {
+                    "it hears no follower"
+                },
                 now_us,
             );
         }

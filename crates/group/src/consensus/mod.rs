@@ -95,6 +95,8 @@ pub struct Consensus {
     leading: Option<Leading>,
     /// Since it last handed over.
     failed_hand_overs: usize,
+    patience_us: u64,
+    has_timed_out: bool,
     /// Why it last stopped leading.
     pub why_deposed: &'static str,
     /// The term and seat of the leader that has sent this node an image, and every entry since.
@@ -123,6 +125,8 @@ impl Consensus {
             wake_at_us: now_us,
             leading: None,
             failed_hand_overs: 0,
+            patience_us: headwater_head::STUCK_US,
+            has_timed_out: false,
             why_deposed: "",
             joined: None,
             writes: VecDeque::new(),

@@ -26,6 +26,21 @@ impl Stream {
 
     /// Such a follower would fill its own memory or the leader's, and must catch up instead.
     pub fn is_overrun(&self) -> bool {
-        self.sent.len() >= MAX_UNACKNOWLEDGED_ENTRIES || self.bytes > MAX_UNACKNOWLEDGED_BYTES
+        // One full round with its debits can be longer than the limit by itself.
+        let longest = || self.sent.iter().map(|it| it.1).max().unwrap_or(0);
+        self.sent.len() >= MAX_UNACKNOWLEDGED_ENTRIES
+            || (self.bytes > MAX_UNACKNOWLEDGED_BYTES
+                && self.bytes - longest() > MAX_UNACKNOWLEDGED_BYTES)
     }
+}
+
+#[test]
+fn no_one_entry_overruns_a_follower() {
+    let mut stream = Stream::default();
+    let overruns =
+        [100, headwater_head::MAX_MESSAGE_BYTES, 100, MAX_UNACKNOWLEDGED_BYTES].map(|bytes| {
+            stream.on_sent(1, bytes);
+            stream.is_overrun()
+        });
+    assert_eq!(overruns, [false, false, false, true]);
 }

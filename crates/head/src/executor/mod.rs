@@ -9,6 +9,7 @@ mod running;
 mod said;
 mod turns;
 mod upkeep;
+mod watch;
 
 use std::cell::LazyCell;
 use std::io;
@@ -27,6 +28,7 @@ use self::running::Running;
 pub(crate) use self::said::Said;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
+use self::watch::Watch;
 use crate::config::Identity;
 use crate::interface::Effect;
 use crate::jobs::parting::Inherited;
@@ -34,7 +36,7 @@ use crate::jobs::state::{FullRound, Plain, Ran, SharedState, View, run_chosen};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
 use crate::outbox::Outbox;
-use crate::timing::{DISK_RETRY_US, STUCK_US};
+use crate::timing::DISK_RETRY_US;
 
 /// How the state may be ahead of the view.
 enum Lead {
@@ -75,6 +77,7 @@ pub(crate) struct Executor {
     checkpoints: CheckpointWriter,
     load_retry: Retry,
     said: Said,
+    watch: Watch,
     is_new: bool,
     /// The load, and the manifest that its state has been given.
     taught: (u64, Hash),
@@ -98,6 +101,7 @@ impl Executor {
             checkpoints,
             load_retry,
             said,
+            watch: Watch::default(),
             is_new: true,
             taught: Default::default(),
         }
@@ -182,6 +186,7 @@ impl Executor {
     }
 
     pub fn install(&mut self, state: State, on_disk: Vec<CheckpointRef>) {
+        self.watch.follow(state.steps());
         let (view, state) = (View::of(&state), Arc::new(RwLock::new(state)));
         self.slot = Slot::Ready(Box::new(Loaded { state, view, lead: Lead::None }));
         self.loads += 1;
@@ -255,9 +260,11 @@ impl Executor {
     pub fn on_job_ended(&mut self, ran: Option<Box<Ran>>, out: &Outbox) -> Vec<Ran> {
         let (executed, loaded) = (self.executed(), self.loaded_mut());
         let Lead::Job(running) = &mut loaded.lead else { panic!("no job was running") };
-        let rounds = running.on_ended(ran, executed, out.now_us());
+        let rounds = running.on_ended(ran, executed);
         if running.is_over() {
             loaded.lead = Lead::None;
+        } else {
+            self.watch.begin(executed + 1 + rounds.len() as u64, out.now_us());
         }
         rounds
     }
@@ -270,8 +277,9 @@ impl Executor {
 
     fn begin_job(&mut self, replays: u64, out: &Outbox) -> SharedState {
         assert!(self.is_idle(), "rounds run one at a time, on a loaded state");
+        self.watch.begin(self.executed() + 1, out.now_us());
         let loaded = self.loaded_mut();
-        loaded.lead = Lead::Job(Running::new(out.now_us(), replays));
+        loaded.lead = Lead::Job(Running::new(replays));
         loaded.state.clone()
     }
 
@@ -374,13 +382,18 @@ impl Executor {
     }
 
     pub fn has_job(&self) -> bool {
-        self.stuck_at_us().is_some()
+        self.loaded().is_some_and(|loaded| matches!(loaded.lead, Lead::Job(_)))
     }
 
-    /// When the job that is running will have taken too long.
+    pub fn watch_job(&mut self, out: &mut Outbox) {
+        if self.has_job() {
+            self.watch.look(self.last_logged().max(self.executed() + 1), out);
+        }
+    }
+
+    /// When the job that is running will have got no further for too long.
     pub fn stuck_at_us(&self) -> Option<u64> {
-        let Lead::Job(running) = &self.loaded()?.lead else { return None };
-        Some(running.since_us + STUCK_US)
+        self.has_job().then(|| self.watch.stuck_at_us())
     }
 
     pub fn is_idle(&self) -> bool {

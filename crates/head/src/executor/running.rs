@@ -8,8 +8,6 @@ use headwater_mutants::mutant;
 use crate::jobs::state::Ran;
 
 pub(super) struct Running {
-    /// When a job last began or ended.
-    pub since_us: u64,
     /// The last round that it takes from the log, which is to get it again. Zero for a new round.
     pub replays: u64,
     jobs: usize,
@@ -20,8 +18,8 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub fn new(since_us: u64, replays: u64) -> Self {
-        Self { since_us, replays, jobs: 1, early: None, has_missed: false }
+    pub fn new(replays: u64) -> Self {
+        Self { replays, jobs: 1, early: None, has_missed: false }
     }
 
     /// Whether its only job runs the next new round.
@@ -39,8 +37,8 @@ impl Running {
     }
 
     /// Returns the rounds that now follow on from the `executed` one, rising.
-    pub fn on_ended(&mut self, ran: Option<Box<Ran>>, executed: u64, now_us: u64) -> Vec<Ran> {
-        (self.jobs, self.since_us) = (self.jobs - 1, now_us);
+    pub fn on_ended(&mut self, ran: Option<Box<Ran>>, executed: u64) -> Vec<Ran> {
+        self.jobs -= 1;
         self.has_missed |= ran.is_none();
         if ran.as_ref().is_some_and(|it| it.view.header.number > executed + 1)
             && !mutant("take-rounds-as-they-end")

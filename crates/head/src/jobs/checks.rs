@@ -23,6 +23,14 @@ impl Job {
         }
     }
 
+    /// For a simulator that spreads the running of rounds over time.
+    pub fn steps(&self) -> Option<headwater_state::Steps> {
+        let (Task::Execute { state, .. } | Task::Replay { state, .. }) = &self.0 else {
+            return None;
+        };
+        Some(state.read().steps())
+    }
+
     /// Takes over a job that is cheaper together with this one, and gives back any other. One
     /// [`super::Done`] then ends both.
     pub fn absorb(&mut self, mut other: Self) -> Option<Self> {

@@ -98,7 +98,7 @@ pub struct Outlook<'a> {
     pub checkpoints: &'a [CheckpointRef],
     /// A job is running rounds, or reading them.
     pub is_busy: bool,
-    /// When the round that is running will have taken too long.
+    /// When the round that is running will have got no further for too long.
     pub stuck_at_us: Option<u64>,
     /// The state has run every round that the head will ever count.
     pub is_over: bool,

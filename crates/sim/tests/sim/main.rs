@@ -37,6 +37,7 @@ mod leaders;
 mod lists;
 mod loading;
 mod local_reads;
+mod long_work;
 mod mass_close;
 mod mates;
 mod mutants;
