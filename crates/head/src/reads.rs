@@ -23,6 +23,7 @@ use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::intake::Promised;
 use crate::jobs::Task;
+use crate::jobs::awaited::Waiter;
 use crate::jobs::state::read_cost;
 use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
@@ -63,6 +64,13 @@ impl Read {
     }
 }
 
+/// A read that a job has. Dropping it drops the job's work.
+struct Asked {
+    read: Read,
+    at_us: u64,
+    waiter: Waiter,
+}
+
 fn queue_up(queue: &mut VecDeque<Read>, read: Read, out: &mut Outbox) {
     match queue.len() < MAX_WAITING_READS {
         true => queue.push_back(read),
@@ -89,10 +97,12 @@ pub(crate) struct Reads {
     local: VecDeque<Read>,
     saved_entries: SavedEntries,
     /// Those that history is being asked about.
-    looking_up: BTreeMap<u64, Read>,
+    looking_up: BTreeMap<u64, Asked>,
+    /// When history last answered one.
+    answered_us: u64,
     /// Those whose history is being downloaded, each with when to look again.
     downloading: VecDeque<(u64, Read)>,
-    /// Look-ups whose reads have failed. Their jobs still count against the limit.
+    /// Look-ups whose reads have failed. Their jobs will do nothing, but count against the limit.
     abandoned: usize,
     lookups_made: u64,
     /// An earlier process sealed this round, and so may have signed it.
@@ -115,6 +125,7 @@ impl Reads {
             saved_entries: SavedEntries::default(),
             looking_up: BTreeMap::new(),
             downloading: VecDeque::new(),
+            answered_us: 0,
             abandoned: 0,
             lookups_made: 0,
             floor: 0,
@@ -221,10 +232,11 @@ impl Reads {
 
     fn admit(&mut self, read: Read, from: Sources, out: &mut Outbox) {
         let in_history = self.looking_up.len() + self.downloading.len() + self.abandoned;
+        let has_room = in_history < MAX_WAITING_READS && !self.is_history_crowded(out.now_us());
         // A final answer needs no barrier, so history is asked first.
         match (read.transfer(), &read.request) {
-            (Some(id), _) if in_history < MAX_WAITING_READS => self.look_up(read, id, from, out),
-            (None, &Request::SnapshotReceipt { snapshot }) if in_history < MAX_WAITING_READS => {
+            (Some(id), _) if has_room => self.look_up(read, id, from, out),
+            (None, &Request::SnapshotReceipt { snapshot }) if has_room => {
                 let (at, holds) = (from.evidence.horizon, from.holds.to_vec());
                 self.ask_history(read, Lookup::Snapshot { snapshot, at, holds }, out);
             }
@@ -238,6 +250,16 @@ impl Reads {
             }
             (None, _) => queue_up(&mut self.waiting, read, out),
         }
+    }
+
+    /// It is answering, but has long had no thread for a look-up. With more let in, each would begin
+    /// just as its time runs out.
+    fn is_history_crowded(&self, now_us: u64) -> bool {
+        let brief_us = self.identity.tuning.read_timeout_us() / 4;
+        let next = self.looking_up.values().find(|it| !it.waiter.has_job_begun());
+        next.is_some_and(|it| it.at_us + brief_us < now_us)
+            && now_us < self.answered_us + brief_us
+            && !mutant("admit-every-look-up")
     }
 
     pub fn is_idle(&self) -> bool {
@@ -389,7 +411,9 @@ impl Reads {
         while let Some(read) = self.local.pop_front_if(&mut is_overdue) {
             tickets.push(read.ticket);
         }
-        for (_, read) in self.looking_up.extract_if(.., |_, read| is_overdue(read)) {
+        for (_, Asked { read, .. }) in
+            self.looking_up.extract_if(.., |_, it| is_overdue(&mut it.read))
+        {
             self.abandoned += 1;
             tickets.push(read.ticket);
         }
@@ -418,8 +442,9 @@ impl Reads {
 
     fn ask_history(&mut self, read: Read, lookup: Lookup, out: &mut Outbox) {
         self.lookups_made += 1;
-        self.looking_up.insert(self.lookups_made, read);
-        out.run(Task::Lookup { read: self.lookups_made, lookup });
+        let waiter = Waiter::default();
+        out.run(Task::Lookup { read: self.lookups_made, lookup, awaited: waiter.for_job() });
+        self.looking_up.insert(self.lookups_made, Asked { read, at_us: out.now_us(), waiter });
     }
 
     pub fn on_lookup(
@@ -430,7 +455,8 @@ impl Reads {
         from: Sources,
         out: &mut Outbox,
     ) {
-        let Some(read) = self.looking_up.remove(&read) else {
+        self.answered_us = out.now_us();
+        let Some(Asked { read, .. }) = self.looking_up.remove(&read) else {
             return self.abandoned = self.abandoned.checked_sub(1).expect("a look-up ends once");
         };
         let answer = match found {

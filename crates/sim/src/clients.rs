@@ -276,7 +276,7 @@ impl World {
     ) -> Verdict {
         let history_from = self.history_from(node);
         let timed_out_before_us =
-            match self.group_of(node).is_some() || self.nodes[node].has_hung_history {
+            match self.group_of(node).is_some() || self.nodes[node].may_miss_historys_time() {
                 true => (self.now_us() + 1).saturating_sub(DEADLINE_US),
                 false => 0,
             };

@@ -156,6 +156,9 @@ pub struct Node {
     pub(crate) awaits_disk: bool,
     /// Clients' questions to history wait too, if a script says.
     pub has_hung_history: bool,
+    /// What each of those takes the one thread that reads history, and until when that is taken.
+    pub question_us: Option<u64>,
+    reading_until_us: u64,
     /// What waits for that disk.
     pub(crate) hung: Vec<Task>,
 }
@@ -215,12 +218,19 @@ impl Node {
             has_hung_disk: false,
             awaits_disk: false,
             has_hung_history: false,
+            question_us: None,
+            reading_until_us: 0,
             hung: Vec::new(),
         }
     }
 
     pub fn is_up(&self) -> bool {
         self.process.is_some()
+    }
+
+    /// Only a script does that to it.
+    pub(crate) fn may_miss_historys_time(&self) -> bool {
+        self.has_hung_history || self.question_us.is_some()
     }
 
     pub fn is_intact(&self) -> bool {
@@ -426,6 +436,20 @@ impl World {
             Task::Sync if this.has_hung_disk => this.hung.push(task),
             Task::Run(ref job) if this.has_hung_history && job.kind() == JobKind::ClientDisk => {
                 this.hung.push(task);
+            }
+            Task::Run(job)
+                if job.kind() == JobKind::ClientDisk
+                    && let Some(each_us) = this.question_us =>
+            {
+                let now_us = self.agenda.now_us();
+                if let wait_us @ 1.. = this.reading_until_us.saturating_sub(now_us) {
+                    self.schedule(node, wait_us, Task::Run(job));
+                    return Ok(());
+                }
+                let takes_us = each_us * job.questions() as u64;
+                this.reading_until_us = now_us + takes_us;
+                let done = Event::Done(job.run(&process.db));
+                self.schedule(node, takes_us, Task::Event(done));
             }
             Task::Event(event) => self.deliver(node, event),
             Task::Group(event) => self.deliver_any(node, event),

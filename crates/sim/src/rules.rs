@@ -194,7 +194,7 @@ impl World {
         let is_overdue = |node: usize, sent_us: u64| {
             let since_us = sent_us.max(self.nodes[node].troubled_until_us);
             // A machine that is being replaced stays frozen after its fault has ended.
-            let is_held_up = self.nodes[node].paused || self.nodes[node].has_hung_history;
+            let is_held_up = self.nodes[node].paused || self.nodes[node].may_miss_historys_time();
             self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US && !is_held_up
         };
         for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {

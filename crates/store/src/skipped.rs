@@ -12,7 +12,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Invalid, TransferId};
+use headwater_format::{Answer, Invalid, TransferId};
 
 pub(crate) use carried::Carried;
 pub(crate) use filed::Filed;
@@ -27,6 +27,13 @@ pub struct SkippedTransfer {
     pub id: TransferId,
     pub reason: Invalid,
     pub bytes: Vec<u8>,
+}
+
+impl SkippedTransfer {
+    /// What it was told, if that needs no more proof. It holds for any copy, whatever its witnesses.
+    pub fn rejection(&self) -> Option<Answer> {
+        Some(Answer::for_invalid(self.reason)).filter(|it| it.is_final())
+    }
 }
 
 /// The newest ones, oldest first. It is cheap to clone.

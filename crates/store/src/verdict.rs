@@ -37,7 +37,8 @@ impl Database {
     /// `Refused` for the reason that this submission was `skipped`, or else `Unknown`. Where a hole
     /// in history could hide the transfer, the answer says that instead.
     ///
-    /// Without `bytes`, a copy that a saved snapshot skipped stands in for the submission.
+    /// Without `bytes`, a copy that a saved snapshot skipped stands in for the submission. With them,
+    /// that copy's rejection counts too.
     pub fn verdict(
         &self,
         id: TransferId,
@@ -45,11 +46,26 @@ impl Database {
         skipped: Option<Invalid>,
         at: Horizon,
     ) -> io::Result<Answer> {
-        if bytes.is_none()
-            && let Some(filed) = self.shared.skipped.get(&id)?
-        {
-            return self.verdict(id, Some(&filed.bytes), Some(filed.reason), at);
+        if bytes.is_none() {
+            return match self.shared.skipped.get(&id)? {
+                Some(filed) => self.verdict_of(id, Some(&filed.bytes), Some(filed.reason), at),
+                None => self.verdict_of(id, None, skipped, at),
+            };
         }
+        let answer = self.verdict_of(id, bytes, skipped, at)?;
+        if answer.is_final() || mutant("judge-bytes-without-the-files") {
+            return Ok(answer);
+        }
+        Ok(self.shared.skipped.get(&id)?.and_then(|filed| filed.rejection()).unwrap_or(answer))
+    }
+
+    fn verdict_of(
+        &self,
+        id: TransferId,
+        bytes: Option<&[u8]>,
+        skipped: Option<Invalid>,
+        at: Horizon,
+    ) -> io::Result<Answer> {
         let transfer = match bytes.map(Transfer::decode_with_id) {
             None => None,
             Some(Ok((own_id, transfer))) if own_id == id => Some(transfer),

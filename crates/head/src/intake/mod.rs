@@ -3,6 +3,7 @@
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
 mod joiners;
+mod line;
 mod logged;
 mod outcomes;
 mod promised;
@@ -84,7 +85,7 @@ impl Intake {
             early_weight: 0,
             screen: Screen::new(identity.me),
             outcomes: Outcomes::default(),
-            verdicts: Verdicts::new(logged.promised().clone()),
+            verdicts: Verdicts::new(logged.promised().clone(), identity.tuning.read_timeout_us()),
             logged,
             joiners: Vec::new(),
             entered_before_joiners: 0,
@@ -167,7 +168,8 @@ impl Intake {
             replies.answers.extend(untaken.map(|it| (it.0, refusal)));
         }
         out.answer(replies.answers);
-        self.verdicts.ask_all(Asker::Clients, replies.questions, evidence, out);
+        let crowded_out = self.verdicts.ask_for_clients(replies.questions, evidence, out);
+        self.resends.answer(crowded_out, out);
     }
 
     /// Has new submissions checked, and judges those that have been.
@@ -244,7 +246,7 @@ impl Intake {
                     let reason = self.logged.why_missing(it.checked.id);
                     replies
                         .questions
-                        .push((it.ticket, Question::ran(it.checked.bytes(), Some(reason))));
+                        .push((it.ticket, Question::turned_away(it.checked.bytes(), reason)));
                 }
                 // Any other reason shows that an input is unspent, so history has nothing to add.
                 Screened::Failed(it, reason) => {
@@ -288,8 +290,7 @@ impl Intake {
         self.logged.tell_pending(out);
         self.logged.write_ends(out);
         replies.answers.extend(self.logged.take_answers());
-        let timeout_us = self.identity.tuning.read_timeout_us();
-        replies.answers.extend(self.verdicts.take_overdue(timeout_us, out));
+        replies.answers.extend(self.verdicts.take_overdue(out));
         replies.questions.extend(is_over.then(|| self.logged.give_up()).into_iter().flatten());
         self.resends.answer(std::mem::take(&mut replies.answers), out);
         self.review(progress, evidence, out);
@@ -346,13 +347,14 @@ impl Intake {
                 return out.answer(self.screen.take_saved(answers));
             }
             Asker::Logged(all) => {
+                self.verdicts.on_logged_answered(all[0], out);
                 return self.logged.on_verdicts(all.into_iter().zip(verdicts), out);
             }
         };
         for (question, answer) in verdicts.iter().filter(|it| matches!(it.1, Answer::Rejected(_))) {
             self.logged.on_unlogged(&Checked::recall(&question.bytes), *answer);
         }
-        let answers = self.verdicts.on_answered(tickets, verdicts, out.now_us());
+        let answers = self.verdicts.on_answered(tickets, verdicts, out);
         self.resends.answer(answers, out);
     }
 

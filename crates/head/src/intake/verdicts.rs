@@ -1,4 +1,4 @@
-//! Puts questions about submitted transfers to history, a bounded number at a time.
+//! Puts questions about submitted transfers to history, and gives up on those that it takes too long over.
 
 use std::collections::VecDeque;
 
@@ -6,9 +6,11 @@ use headwater_format::{Answer, Refusal};
 use headwater_step::{MAX_OPEN_WEIGHT, weight};
 use headwater_store::Caller;
 
+use super::line::{Batch, Fallback, Line};
 use super::{Promised, Submission};
 use crate::evidence::Evidence;
 use crate::jobs::Task;
+use crate::jobs::awaited::Awaited;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
@@ -16,25 +18,16 @@ use crate::timing::ASK_AGAIN_US;
 
 /// Past this many, a refusal is given without a look into history.
 const MAX_OPEN_QUESTIONS: usize = 16_384;
-/// Each input costs a look-up, so bytes measure a job better than transfers do.
-const BYTES_PER_JOB: usize = 64 * 1024;
 /// Seconds of the busiest traffic. A question about an older ticket waits in the line of reads.
 const KEPT_CALLERS: usize = 64 * 1024;
 
-/// Clients' questions that one job has.
-struct Batch {
-    /// What each is told if history takes too long.
-    answers: Vec<(Ticket, Answer)>,
-    /// Counting looks, not time, keeps a member that was itself paused from blaming its disk.
-    looks: u64,
-}
-
-#[derive(Default)]
 pub(super) struct Verdicts {
     promised: Promised,
     /// Each with the first of its tickets, which rise.
     callers: VecDeque<(Ticket, Caller)>,
-    batches: VecDeque<Batch>,
+    clients: Line,
+    /// Their clients have heard `pending`, and they are counted where they wait.
+    logged: Line,
     look_at_us: u64,
     /// With those whose clients have been answered, as their jobs still take room.
     asked: usize,
@@ -46,8 +39,22 @@ pub(super) struct Verdicts {
 }
 
 impl Verdicts {
-    pub fn new(promised: Promised) -> Self {
-        Self { promised, ..Self::default() }
+    pub fn new(promised: Promised, timeout_us: u64) -> Self {
+        let [clients, logged] = [(); 2].map(|()| Line::new(timeout_us / ASK_AGAIN_US));
+        let (callers, look_at_us, asked, asked_weight) = Default::default();
+        let (undecided, ask_again_at_us, has_given_up) = Default::default();
+        Self {
+            promised,
+            callers,
+            clients,
+            logged,
+            look_at_us,
+            asked,
+            asked_weight,
+            undecided,
+            ask_again_at_us,
+            has_given_up,
+        }
     }
 
     pub fn note_caller(&mut self, first: Ticket, caller: Caller) {
@@ -77,24 +84,59 @@ impl Verdicts {
         self.asked + besides < MAX_OPEN_QUESTIONS && self.asked_weight < MAX_OPEN_WEIGHT / 4
     }
 
-    /// Asks history about each, which may show that another copy was saved.
-    pub fn ask_all(
+    /// Asks history about each, which may show that another copy was saved. Returns the answers of
+    /// those that it would not get to in time.
+    pub fn ask_for_clients(
         &mut self,
-        asker: fn(Vec<u64>) -> Asker,
+        mut questions: Vec<(Ticket, Question)>,
+        evidence: Evidence,
+        out: &mut Outbox,
+    ) -> Vec<(Ticket, Answer)> {
+        let mut refused = Vec::new();
+        if self.clients.is_crowded() {
+            questions.retain(|(ticket, it)| {
+                it.when_crowded().map(|answer| refused.push((*ticket, answer))).is_none()
+            });
+        }
+        self.line_up(questions, evidence, out);
+        refused
+    }
+
+    fn line_up(
+        &mut self,
+        mut questions: Vec<(Ticket, Question)>,
+        evidence: Evidence,
+        out: &mut Outbox,
+    ) {
+        for (ticket, question) in &mut questions {
+            question.caller = self.caller_of(*ticket);
+            question.is_left_out =
+                evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
+            self.asked += 1;
+            self.asked_weight += weight(question.bytes.len(), 1);
+        }
+        self.clients.push(questions, evidence.horizon);
+        self.hand_out(out);
+    }
+
+    fn count_out(&mut self, question: &Question) {
+        self.asked -= 1;
+        self.asked_weight -= weight(question.bytes.len(), 1);
+    }
+
+    pub fn ask_for_logged(
+        &mut self,
         questions: Vec<(u64, Question)>,
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        let mut questions = questions.into_iter().peekable();
-        while questions.peek().is_some() {
-            let mut bytes = 0;
-            let mut fits = |(_, question): &(u64, Question)| {
-                bytes += question.bytes.len();
-                bytes - question.bytes.len() < BYTES_PER_JOB
-            };
-            let (who, batch) = std::iter::from_fn(|| questions.next_if(&mut fits)).unzip();
-            self.ask(asker(who), batch, evidence, out);
-        }
+        self.logged.push(questions, evidence.horizon);
+        self.hand_out(out);
+    }
+
+    pub fn on_logged_answered(&mut self, first: u64, out: &mut Outbox) {
+        self.logged.on_ended(first);
+        self.hand_out(out);
     }
 
     /// The screen bounds these, and keeps its transfers meanwhile.
@@ -104,47 +146,49 @@ impl Verdicts {
             question.caller = self.caller_of(ticket);
             (ticket, question)
         };
-        let (tickets, questions): (Vec<_>, _) = screened.into_iter().map(question).unzip();
-        if !tickets.is_empty() {
-            self.ask(Asker::Screened(tickets), questions, evidence, out);
+        let (who, questions): (Vec<_>, _) = screened.into_iter().map(question).unzip();
+        if !who.is_empty() {
+            let batch = Batch { who, questions, at: evidence.horizon, awaited: Awaited::default() };
+            self.run(Asker::Screened, batch, out);
         }
     }
 
-    fn ask(
-        &mut self,
-        asker: Asker,
-        mut questions: Vec<Question>,
-        evidence: Evidence,
-        out: &mut Outbox,
-    ) {
-        // The logged ones are counted where they wait, and their clients have heard `pending`.
-        if let Asker::Clients(tickets) = &asker {
-            for (question, ticket) in questions.iter_mut().zip(tickets) {
-                question.caller = self.caller_of(*ticket);
-                question.is_left_out =
-                    evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
-                self.asked += 1;
-                self.asked_weight += weight(question.bytes.len(), 1);
-            }
-            let answers = questions.iter().map(Question::without_history);
-            let answers = tickets.iter().copied().zip(answers).collect();
-            self.batches.push_back(Batch { answers, looks: 0 });
+    fn hand_out(&mut self, out: &mut Outbox) {
+        while let Some(batch) = self.clients.hand_out() {
+            self.run(Asker::Clients, batch, out);
+        }
+        while let Some(batch) = self.logged.hand_out() {
+            self.run(Asker::Logged, Batch { awaited: Awaited::default(), ..batch }, out);
+        }
+        if !self.clients.is_empty() || !self.logged.is_empty() {
             out.wake_by(out.now_us() + ASK_AGAIN_US);
         }
-        out.run(Task::Judge { asker, questions, at: evidence.horizon });
     }
 
-    /// The answers for those about which history has said nothing for `timeout_us`.
-    pub fn take_overdue(&mut self, timeout_us: u64, out: &mut Outbox) -> Vec<(Ticket, Answer)> {
-        if self.batches.is_empty() || !out.reached_or_wake(self.look_at_us) {
+    fn run(&self, asker: fn(Vec<u64>) -> Asker, batch: Batch, out: &mut Outbox) {
+        let (Batch { who, questions, at, awaited }, carried) = (batch, self.promised.skipped());
+        out.run(Task::Judge { asker: asker(who), questions, at, carried, awaited });
+    }
+
+    /// The answers for the clients whose time has run out.
+    pub fn take_overdue(&mut self, out: &mut Outbox) -> Vec<(Ticket, Answer)> {
+        if (self.clients.is_empty() && self.logged.is_empty())
+            || !out.reached_or_wake(self.look_at_us)
+        {
             return Vec::new();
         }
         self.look_at_us = out.now_us() + ASK_AGAIN_US;
-        out.wake_by(self.look_at_us);
-        self.batches.iter_mut().for_each(|batch| batch.looks += 1);
-        let is_overdue = |batch: &mut Batch| batch.looks > timeout_us / ASK_AGAIN_US;
-        let overdue = std::iter::from_fn(|| self.batches.pop_front_if(is_overdue));
-        overdue.flat_map(|batch| batch.answers).collect()
+        self.logged.look();
+        self.logged.pass_hung_jobs();
+        self.clients.look();
+        let mut overdue = self.clients.drop_overdue_jobs();
+        for unasked in self.clients.drop_overdue() {
+            self.count_out(&unasked.1);
+            overdue.push(Fallback::of(&unasked));
+        }
+        self.hand_out(out);
+        let is_crowded = self.clients.is_history_answering();
+        overdue.iter().map(|it| (it.who, if is_crowded { it.crowded } else { it.silent })).collect()
     }
 
     /// Once a member `gives_up`, nobody may be left to fill in its history.
@@ -152,7 +196,7 @@ impl Verdicts {
         self.has_given_up = gives_up;
         if !self.undecided.is_empty() && out.reached_or_wake(self.ask_again_at_us) {
             let questions = std::mem::take(&mut self.undecided);
-            self.ask_all(Asker::Clients, questions, evidence, out);
+            self.line_up(questions, evidence, out);
         }
     }
 
@@ -161,13 +205,11 @@ impl Verdicts {
         &mut self,
         tickets: Vec<Ticket>,
         verdicts: Vec<(Question, Answer)>,
-        now_us: u64,
+        out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
-        self.asked -= verdicts.len();
-        self.asked_weight -=
-            verdicts.iter().map(|(it, _)| weight(it.bytes.len(), 1)).sum::<usize>();
-        let place = self.batches.iter().position(|it| it.answers[0].0 == tickets[0]);
-        let (is_awaited, mut answers) = (place.map(|at| self.batches.remove(at)).is_some(), vec![]);
+        verdicts.iter().for_each(|(question, _)| self.count_out(question));
+        let (is_awaited, mut answers) = (self.clients.on_ended(tickets[0]), Vec::new());
+        self.hand_out(out);
         for (ticket, (question, answer)) in tickets.into_iter().zip(verdicts).filter(|_| is_awaited)
         {
             if !question.is_owed || answer != Answer::Refused(Refusal::NotHereYet) {
@@ -176,7 +218,7 @@ impl Verdicts {
                 answers.push((ticket, Answer::Unknown));
             } else {
                 if self.undecided.is_empty() {
-                    self.ask_again_at_us = now_us + ASK_AGAIN_US;
+                    self.ask_again_at_us = out.now_us() + ASK_AGAIN_US;
                 }
                 self.undecided.push((ticket, question));
             }
@@ -187,7 +229,7 @@ impl Verdicts {
 
 #[test]
 fn each_recent_ticket_has_its_caller() {
-    let mut verdicts = Verdicts::default();
+    let mut verdicts = Verdicts::new(Promised::default(), 0);
     let end = KEPT_CALLERS as u64 + 1;
     (0..end).for_each(|it| verdicts.note_caller(10 * it, Caller(1 + it % 2)));
     let callers = [9, 10, 19, 20, 10 * end].map(|it| verdicts.caller_of(it).0);
@@ -198,11 +240,14 @@ fn each_recent_ticket_has_its_caller() {
 fn a_transfer_that_may_have_had_an_effect_is_never_refused_for_lack_of_history() {
     let lack = Answer::Refused(Refusal::NotHereYet);
     let answers = |is_owed, has_given_up| {
-        let batches = [Batch { answers: vec![(7, Answer::Unknown)], looks: 0 }].into();
-        let (asked, asked_weight) = (1, weight(0, 1));
-        let mut verdicts =
-            Verdicts { batches, asked, asked_weight, has_given_up, ..<_>::default() };
-        verdicts.on_answered(vec![7], vec![(Question::ran(&[], None).owed_if(is_owed), lack)], 0)
+        let (mut verdicts, out) =
+            (Verdicts::new(Promised::default(), 0), &mut Outbox::new(<_>::default()));
+        let question = || Question::ran(&[], None).owed_if(is_owed);
+        (verdicts.asked, verdicts.asked_weight, verdicts.has_given_up) =
+            (1, weight(0, 1), has_given_up);
+        verdicts.clients.push(vec![(7, question())], <_>::default());
+        verdicts.hand_out(out);
+        verdicts.on_answered(vec![7], vec![(question(), lack)], out)
     };
     assert_eq!(answers(false, false), [(7, lack)]);
     assert_eq!(answers(true, false), []);

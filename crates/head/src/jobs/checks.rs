@@ -23,6 +23,15 @@ impl Job {
         }
     }
 
+    /// For a simulator that is about to run it: how many questions it will put to history.
+    pub fn questions(&self) -> usize {
+        match &self.0 {
+            Task::Judge { questions, awaited, .. } if awaited.may_go_on() => questions.len(),
+            Task::Lookup { awaited, .. } => awaited.may_go_on().into(),
+            _ => 0,
+        }
+    }
+
     /// For a simulator that spreads the running of rounds over time.
     pub fn steps(&self) -> Option<headwater_state::Steps> {
         let (Task::Execute { state, .. } | Task::Replay { state, .. }) = &self.0 else {

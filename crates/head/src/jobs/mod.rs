@@ -2,6 +2,7 @@
 //!
 //! A job owns all of its inputs, and touches no part of the member.
 
+pub(crate) mod awaited;
 mod chain;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
@@ -30,8 +31,9 @@ use headwater_format::{
 };
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
-use headwater_store::{Caller, Chosen, Database, Horizon, Payable, SkippedTransfer};
+use headwater_store::{Caller, Chosen, Database, Horizon, Payable, Skipped, SkippedTransfer};
 
+use self::awaited::Awaited;
 use self::checkpoint::Downloaded;
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
@@ -112,10 +114,14 @@ pub(crate) enum Task {
         asker: Asker,
         questions: Vec<Question>,
         at: Horizon,
+        /// The newest that ended unsaved, which no file has yet.
+        carried: Skipped,
+        awaited: Awaited,
     },
     Lookup {
         read: u64,
         lookup: Lookup,
+        awaited: Awaited,
     },
     Load {
         manifest: Arc<Manifest>,
@@ -347,13 +353,19 @@ impl Job {
                 let values = requests.into_iter().map(read).collect();
                 Finished::Read { round: state.header().number, values }
             }
-            Task::Judge { asker, questions, at } => {
-                let answers: Vec<_> = questions.iter().map(|it| it.judge(db, at)).collect();
+            Task::Judge { asker, questions, at, carried, awaited } => {
+                let judge = |it: &Question| match awaited.may_go_on() {
+                    true => it.judge(db, at, &carried),
+                    false => Answer::Unknown,
+                };
+                let answers: Vec<_> = questions.iter().map(judge).collect();
                 let verdicts = questions.into_iter().zip(answers).collect();
                 Finished::Verdicts { asker, verdicts, wanted_receipts: db.wanted_receipts() }
             }
-            Task::Lookup { read, lookup } => {
-                let (ended, found) = (db.downloads_ended(), lookup.run(db));
+            Task::Lookup { read, lookup, awaited } => {
+                let ended = db.downloads_ended();
+                let found =
+                    if awaited.may_go_on() { lookup.run(db) } else { Ok(Err(Answer::Unknown)) };
                 let awaits_store = db.is_downloading() || db.downloads_ended() != ended;
                 Finished::Lookup {
                     read,

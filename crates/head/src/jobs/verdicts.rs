@@ -6,7 +6,9 @@ use bytes::Bytes;
 use headwater_format::{
     AccountProof, Answer, Changing, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
 };
-use headwater_store::{Caller, Database, HistoryError, Horizon, LoggedAt};
+use headwater_store::{
+    Caller, Database, HistoryError, Horizon, LoggedAt, Skipped, SkippedTransfer,
+};
 
 use crate::request::{Reply, Ticket};
 
@@ -29,6 +31,8 @@ pub(crate) struct Question {
     /// It may have had an effect, so a lack of history is no answer.
     pub is_owed: bool,
     skipped: Option<Invalid>,
+    /// It never entered the lane, so it may be refused.
+    is_untaken: bool,
     /// No round will run it for this member, and the state has one of its inputs unspent.
     is_unapplied: bool,
     /// It lacks an input that was paid out, unless history has a transfer that spent that.
@@ -46,6 +50,10 @@ impl Question {
 
     pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
         Self { bytes: Bytes::copy_from_slice(bytes), skipped, ..Self::default() }
+    }
+
+    pub fn turned_away(bytes: &[u8], reason: Invalid) -> Self {
+        Self { is_untaken: true, ..Self::ran(bytes, Some(reason)) }
     }
 
     pub fn earlier(bytes: &[u8], logged_at: LoggedAt) -> Self {
@@ -69,7 +77,12 @@ impl Question {
         self.refusal.map_or(Answer::Unknown, Answer::Refused)
     }
 
-    pub(super) fn judge(&self, db: &Database, at: Horizon) -> Answer {
+    /// What it is told if history has too much else to do. None if it may have had an effect.
+    pub fn when_crowded(&self) -> Option<Answer> {
+        self.refusal.or(self.is_untaken.then_some(Refusal::Busy)).map(Answer::Refused)
+    }
+
+    pub(super) fn judge(&self, db: &Database, at: Horizon, carried: &Skipped) -> Answer {
         let Ok((id, transfer)) = Transfer::decode_with_id(&self.bytes) else {
             return Answer::for_invalid(Flaw::Undecodable.into());
         };
@@ -81,6 +94,8 @@ impl Question {
         let db = db.for_caller(self.caller);
         // History that cannot be read proves nothing either way.
         let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at).and_then(|verdict| {
+            let ended = (!verdict.is_final()).then(|| carried.get(&id)).flatten();
+            let verdict = ended.and_then(SkippedTransfer::rejection).unwrap_or(verdict);
             let Some(logged_at) = self.logged_at.filter(|_| !verdict.is_final()) else {
                 return Ok(verdict);
             };

@@ -6,6 +6,7 @@ mod answers;
 mod assertions;
 mod beats;
 mod closers;
+mod crowded_history;
 mod damaged_logs;
 mod disputes;
 mod endpoints;

@@ -32,6 +32,8 @@ pub struct Filed {
     /// The ids of the newest files. Held while one is written: by the log's thread, or by a job that
     /// copies them from a mate.
     newest: Mutex<VecDeque<HashSet<ShortId>>>,
+    /// A backlog is asked about in order, thousands to a file.
+    last_read: Mutex<Option<(u64, Arc<[SkippedTransfer]>)>>,
 }
 
 fn short(id: &TransferId) -> ShortId {
@@ -45,7 +47,8 @@ impl Filed {
         let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok()).map(u64::from);
         let files = Mutex::new(numbers.clone().map(|number| number..number + 1).collect());
         let index = Index::open(disk.clone(), &names)?;
-        let filed = Self { disk, files, index, newest: Mutex::default() };
+        let filed =
+            Self { disk, files, index, newest: Mutex::default(), last_read: Mutex::default() };
         for number in numbers.rev().take(FILES_IN_MEMORY) {
             // After an error, some may be filed twice.
             let ids = filed.ids_in(number).unwrap_or_default();
@@ -135,7 +138,10 @@ impl Filed {
         let mut files = self.files_with(&[short(id)])?.concat();
         files.sort_unstable();
         for number in files.into_iter().rev() {
-            if let Some(found) = self.read(number)?.into_iter().rfind(|it| it.id == *id) {
+            let kept = self.last_read.lock().clone().filter(|it| it.0 == number).map(|it| it.1);
+            let all = kept.map_or_else(|| self.read(number).map(Arc::from), Ok)?;
+            if let Some(found) = all.iter().rfind(|it| it.id == *id).cloned() {
+                *self.last_read.lock() = Some((number, all));
                 return Ok(Some(found));
             }
         }

@@ -237,3 +237,31 @@ fn a_pending_transfer_that_was_skipped_keeps_its_verdict_behind_any_number_of_ot
         assert_eq!(answer, Rejected(Rejection::Spent { by: rival.id() }));
     }
 }
+
+#[test]
+fn a_resend_of_a_rejected_backlog_is_told_what_a_look_up_is() {
+    let mut head = Head::busy();
+    let first = by_alice(pay(&head.coins[..1], 100, BOB));
+    let at = saved(head.save(&[&first]));
+    let orphan = |number: u64| {
+        let outputs = vec![Output::new(number + 1, address(BOB)); 100];
+        Transfer { body: Body::new(vec![EntryId([7; 32])], outputs), ..first.clone() }
+    };
+    let orphans: Vec<_> = (0..800).map(orphan).collect();
+    for chunk in orphans.chunks(40) {
+        let (mut transfers, reason) = (Skipped::default(), Invalid::InputNeverMade);
+        let skipped = |it: &Transfer| SkippedTransfer { id: it.id(), reason, bytes: encode(it) };
+        transfers.extend(chunk.iter().map(skipped));
+        head.log.append(&[Record::Skipped { replaces: false, transfers }]).unwrap();
+    }
+    head.restart();
+    let resent = |it: &Transfer| {
+        head.db.verdict(it.id(), Some(&encode(it)), Some(Invalid::InputMissing), at).unwrap()
+    };
+    for orphan in &orphans[..400] {
+        assert_eq!(head.db.verdict(orphan.id(), None, None, at).unwrap(), resent(orphan));
+        assert_eq!(resent(orphan), Rejected(Rejection::InputNeverMade));
+    }
+    let without = with_mutant("judge-bytes-without-the-files", || resent(&orphans[0]));
+    assert_eq!(without, Some(refused(Invalid::InputMissing)));
+}

@@ -12,7 +12,7 @@ use super::Logged;
 use crate::evidence::Evidence;
 use crate::intake::outcomes::Waiting;
 use crate::intake::{Intake, Progress};
-use crate::jobs::verdicts::{Asker, Question};
+use crate::jobs::verdicts::Question;
 use crate::outbox::Outbox;
 use crate::timing::{ASK_AGAIN_US, REVIEW_GAP_US, REVIEW_SHARE_US};
 
@@ -73,7 +73,7 @@ impl Intake {
             self.logged.look_for_paid_out(evidence);
         }
         let questions = new.into_iter().filter_map(|it| self.logged.question(it, evidence));
-        self.verdicts.ask_all(Asker::Logged, questions.collect(), evidence, out);
+        self.verdicts.ask_for_logged(questions.collect(), evidence, out);
     }
 
     /// Returns those that fail.
