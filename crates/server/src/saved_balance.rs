@@ -17,6 +17,15 @@ use crate::problem::{Problem, Result};
 const LOG_PAUSE: Duration = Duration::from_millis(5);
 const LOG_TRIES: usize = 200;
 
+/// The round after which a balance was read. Until it is saved, only its hash names it.
+#[derive(Clone, Copy)]
+struct Executed {
+    round: u64,
+    header: Hash,
+    /// Its number was saved before the read.
+    was_saved: bool,
+}
+
 impl App {
     /// With `kept_from`, the earliest one from that snapshot on that history has kept, if there is any.
     pub async fn saved_balance(
@@ -39,21 +48,29 @@ impl App {
             }
             _ => None,
         };
-        let (round, header, amount) =
-            self.ask(Request::ExecutedBalance { party, asset }, pick).await?;
+        let read = async || {
+            let (saved, request) = (self.saved(), Request::ExecutedBalance { party, asset });
+            let (round, header, amount) = self.ask(request, pick).await?;
+            Ok::<_, Problem>((Executed { round, header, was_saved: round <= saved }, amount))
+        };
+        let (mut executed, mut amount) = read().await?;
         for _ in 0..LOG_TRIES {
+            let round = executed.round;
             let snapshot = self.saved().min(round);
             if is_paid_out_within(&self.backend.manifest(), party, snapshot..round) {
                 let why = "a stay has paid that owner out: ask again once the head has saved";
                 return Err(Problem::new(ErrorCode::NotReady, why));
             }
-            let unsaved =
-                move |db: &Database| change_since(db, party, asset, snapshot, (round, header));
+            let unsaved = move |db: &Database| change_since(db, party, asset, snapshot, executed);
             if let Some(change) = self.with_db(unsaved).await? {
                 let amount = (i128::from(amount) - change).try_into().expect("it was a balance");
                 return Ok(SavedBalance { snapshot, amount, unit, may_be_outdated: true });
             }
             sleep(LOG_PAUSE).await;
+            // A group's next leader has saved another round under that number.
+            if snapshot == round {
+                (executed, amount) = read().await?;
+            }
         }
         Err(Problem::new(ErrorCode::NotReady, "the member's log lacks its newest round: ask again"))
     }
@@ -75,8 +92,13 @@ fn change_since(
     party: Party,
     asset: Asset,
     saved: u64,
-    (last, mut header): (u64, Hash),
+    Executed { round: last, mut header, was_saved }: Executed,
 ) -> Result<Option<i128>> {
+    if saved == last {
+        // A log that starts at a checkpoint lacks its header.
+        let is_that_round = db.header(last)?.map_or(was_saved, |it| it.hash() == header);
+        return Ok(is_that_round.then_some(0));
+    }
     let mut change = 0;
     for number in (saved + 1..=last).rev() {
         let Some(round) = db.round(number)?.filter(|it| it.header.hash() == header) else {

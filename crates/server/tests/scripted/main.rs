@@ -11,6 +11,7 @@ mod read_costs;
 mod refusing;
 mod returned_offers;
 mod rig;
+mod saved_balances;
 mod sharing;
 mod stale_deposits;
 mod submitting;
