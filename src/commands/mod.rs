@@ -6,6 +6,7 @@ mod archive;
 mod audit;
 mod balance;
 mod bench;
+mod book_change;
 mod card;
 mod claim;
 mod client;

@@ -14,6 +14,7 @@ use headwater_wallet::engine::Proven;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
+use super::book_change::check_book;
 use super::client::{
     HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within,
 };
@@ -46,9 +47,6 @@ pub struct Args {
     /// Keep its ids in this account's book from now on, as when it moves to another wallet.
     #[arg(long, value_name = "ADDRESS")]
     book: Option<HeadAddress>,
-    /// Go on although its ids stay behind in another account's book, so that the new one could pay them again.
-    #[arg(long, requires = "book")]
-    leave_ids: bool,
     /// Do only one half. The ledger's needs no head, and no other change is given with it.
     #[arg(long, value_name = "WHERE")]
     only: Option<Half>,
@@ -238,11 +236,8 @@ async fn change_key(
         );
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
         let change = Rekey { account, key, book };
-        let keeps_ids = book.is_some() && !args.leave_ids;
-        if keeps_ids {
-            check_book(change, record)?;
-        }
-        let link = (keeps_ids && record.book.is_none())
+        check_book((client, &manifest), change, record, patience).await?;
+        let link = (book.is_some() && record.book.is_none())
             .then(|| Link::empty_first(head, account).sign(owner));
         if let Some(file) = &args.prepare {
             let is_same = |it: &Body| is_body_of(it, change, head, record.rekeys);
@@ -258,7 +253,7 @@ async fn change_key(
         }
         if let Some(link) = &link {
             let bound = bind((client, &manifest), (account, link), &args.ledger, deadline).await?;
-            check_book(change, bound)?;
+            check_book((client, &manifest), change, bound, patience).await?;
         }
         let transfer = fresh_body(change, head, record.rekeys).sign(owner);
         let (id, nonce) = (transfer.id(), transfer.body.valid_until.unwrap_or_default());
@@ -271,18 +266,6 @@ async fn change_key(
             return Ok(Some((manifest, change, record)));
         }
         lost_at = Some(record.rekeys);
-    }
-}
-
-/// Closing the old book is not enough, as a wallet adopts only the books that it lists.
-fn check_book(Rekey { account, book, .. }: Rekey, record: Account) -> Result<()> {
-    match record.book.filter(|old| *old != account && book.is_some_and(|new| new != *old)) {
-        Some(old) => bail!(
-            "this run changed nothing: the account's ids are in the book of {old}, and would stay \
-             there, so a resend could be paid again. Add --leave-ids once that account has moved \
-             to the new wallet and is in its file, or if no old id can reach the new wallet"
-        ),
-        None => Ok(()),
     }
 }
 
@@ -341,23 +324,22 @@ pub fn is_body_of(body: &Body, change: Rekey, head: HeadId, rekeys: u32) -> bool
 pub async fn send(
     (client, manifest): (&Client, Manifest),
     (change, rekeys): (Rekey, u32),
-    (link, transfer, leave_ids): (Option<&Transfer>, &Transfer, bool),
+    (link, transfer): (Option<&Transfer>, &Transfer),
     (ledger, patience): (&LedgerArgs, Duration),
 ) -> Result<Account> {
     let (head, deadline) = ((client, &manifest), Instant::now() + patience);
-    if change.book.is_some() && !leave_ids {
+    if change.book.is_some() {
         let mut record = present_record(head, change.account, ledger, deadline)
             .await
             .context("this run changed nothing, as the member has not proven the account's book")?;
         if record.book.is_none() && record.rekeys == rekeys {
             let link = link.context(
                 "this run changed nothing: the account has no book, so a wallet could give it one \
-                 while this is on its way, and its ids would stay there. Prepare the change again, \
-                 or add --leave-ids if no other wallet has the account",
+                 while this is on its way, and its ids would stay there. Prepare the change again",
             )?;
             record = bind(head, (change.account, link), ledger, deadline).await?;
         }
-        check_book(change, record)?;
+        check_book(head, change, record, patience).await?;
     }
     let is_saved = is_saved(head, transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.

@@ -31,9 +31,6 @@ pub struct Args {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
-    /// For a change of book: go on although the account's ids stay behind, as with `headwater rekey`.
-    #[arg(long)]
-    leave_ids: bool,
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
@@ -85,7 +82,7 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
                         rekey::send(
                             head,
                             (rekey, rekeys),
-                            (link, transfer, args.leave_ids),
+                            (link, transfer),
                             (&args.ledger, patience),
                         )
                         .await?,

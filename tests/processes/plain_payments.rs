@@ -221,6 +221,4 @@ async fn a_record_from_before_an_account_had_a_book_lets_it_leave_no_ids_behind(
     run(net.root(), &format!("sign rekey.json --key {folder}/funds.key --yes"));
     let send = format!("send rekey.json --url {url} --token-file {folder}/token");
     assert_fails(net.root(), &send, "would stay there");
-    run(net.root(), &format!("{send} --leave-ids"));
-    run(net.root(), &send);
 }

@@ -101,18 +101,6 @@ impl Claims {
         List::open(&self.own_folder())?.remove(keys)
     }
 
-    /// The same for the account's former addresses. Call it only once the head has settled.
-    pub fn release_for_formers(&self, keys: &BTreeSet<IdHash>) -> Result<()> {
-        let _lock = lock(&self.journal)?;
-        let scopes = self.formers.iter().map(|&account| Scope { account, ..self.scope });
-        for folder in scopes.map(|it| Self::folder(&self.journal, it)) {
-            if List::is_in(&folder)? {
-                List::open(&folder)?.remove(keys)?;
-            }
-        }
-        Ok(())
-    }
-
     fn own_folder(&self) -> PathBuf {
         Self::folder(&self.journal, self.scope)
     }

@@ -1,10 +1,9 @@
 //! The engine for one run of a command, which pays named payments from one account.
 
-mod freed;
+mod books;
 mod progress;
 mod survey;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -25,8 +24,8 @@ use crate::config::Remotes;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{Contents, Kind, Store, try_lock};
 use crate::report::explain_correction;
-use crate::{Node, Verifier};
-use freed::Freed;
+use crate::{Node, Time, Verifier};
+pub use books::page_of_book;
 pub(crate) use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -50,7 +49,6 @@ pub struct Command {
     disowned: Vec<TransferId>,
     folder: PathBuf,
     claims: Claims,
-    freed: Freed,
     say: Say,
     _lock: File,
 }
@@ -80,17 +78,7 @@ impl Command {
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
         let claims = Claims::open(journal, scope, signer.formers.clone())?;
-        Ok(Self {
-            nodes,
-            verifier,
-            signer,
-            disowned: Vec::new(),
-            folder,
-            claims,
-            freed: Freed::new(journal, scope),
-            say,
-            _lock,
-        })
+        Ok(Self { nodes, verifier, signer, disowned: Vec::new(), folder, claims, say, _lock })
     }
 
     /// See [`Config::disowned`].
@@ -116,7 +104,7 @@ impl Command {
         patience: Duration,
         mut signed: impl FnMut(&Unsigned) + Send + 'static,
     ) -> Result<Vec<Reply>> {
-        self.freed.date(&mut requests)?;
+        requests.iter_mut().for_each(|it| it.arrived_ms = Some(Time::now().0));
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
         let ids = Vec::from_iter(keys.iter().map(|key| (*key, None)));
         let contents = self.open_cache(|rows| Cache::open_for(rows, &ids))?;
@@ -151,11 +139,14 @@ impl Command {
         };
         let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
         // What an earlier run signed can be saved at any time.
-        let is_unsigned = |key: &IdHash, reply: &Reply| {
+        let is_unused = |(key, reply): &(&IdHash, &Reply)| {
             let is_refused = matches!(reply, Err(Refusal::TooLittle { .. }));
-            claimed.new.contains(key) && (is_refused || !has_signed.load(Relaxed))
+            claimed.new.contains(key)
+                && !is_over(reply)
+                && (is_refused || !has_signed.load(Relaxed))
         };
-        release((&self.claims, &self.freed), &keys, &replies, is_unsigned)?;
+        self.claims
+            .release(&keys.iter().zip(&replies).filter(is_unused).map(|it| *it.0).collect())?;
         outcome.map(|()| replies)
     }
 }
@@ -178,30 +169,13 @@ fn say_corrections(say: &Say, effects: &Effects) {
     }
 }
 
-/// Frees the ids that are not paid in this scope, and that nothing signed so far can pay.
-fn release(
-    (claims, freed): (&Claims, &Freed),
-    keys: &[IdHash],
-    replies: &[Reply],
-    is_unsigned: impl Fn(&IdHash, &Reply) -> bool,
-) -> Result<()> {
-    let (mut free, mut settled) = (BTreeSet::new(), BTreeSet::new());
-    for (key, reply) in keys.iter().zip(replies) {
-        match reply.as_ref().map(|it| it.state) {
-            Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
-            | Err(Refusal::Settled) => _ = settled.insert(*key),
-            Ok(State::Ended { .. }) | Err(Refusal::Conflict(_) | Refusal::Rivals { .. }) => {}
-            _ => free.extend(Some(key).filter(|key| is_unsigned(key, reply))),
-        }
-    }
-    let has_failed = |it: &Reply| {
-        it.as_ref().is_ok_and(|it| {
-            matches!(it.state, State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
-        })
-    };
-    freed.add(&keys.iter().zip(replies).filter(|it| has_failed(it.1)).map(|it| *it.0).collect())?;
-    claims.release(&(&free | &settled))?;
-    claims.release_for_formers(&settled)
+/// Whether the id is used up, so that no other head or account may pay it.
+fn is_over(reply: &Reply) -> bool {
+    matches!(
+        reply.as_ref().map(|it| it.state),
+        Ok(State::Ended { .. })
+            | Err(Refusal::Conflict(_) | Refusal::Rivals { .. } | Refusal::Settled)
+    )
 }
 
 /// Asks for each reply that is still [`Refusal::CatchingUp`].

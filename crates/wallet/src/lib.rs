@@ -48,7 +48,7 @@ mod waits;
 mod webhook;
 
 pub use claims::keep_formers;
-pub use command::{Command, UnfitToken};
+pub use command::{Command, UnfitToken, page_of_book};
 pub use config::Setup;
 pub use gone_on::GoneOn;
 pub use headwater_book as engine;

@@ -111,9 +111,11 @@ pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
 /// It says "nothing was paid" only where the book shows that of every run with this id.
 fn cause_of(id: &str, reply: &Reply, unit: &Unit) -> String {
     match reply.as_ref().map(|report| report.state) {
-        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
-            format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))
-        }
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
+        | Err(Refusal::Settled) => format!(
+            "nothing was paid: the head has settled without {id}. In the next one, pay it under a \
+             new id"
+        ),
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::PayeeLeft), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::PayeeLeft)))
         }

@@ -48,7 +48,7 @@ pub struct PayerArgs {
     /// Take up the like payment with no id that an earlier run left unfinished, however long ago.
     #[arg(long, conflicts_with = "id")]
     pub resume: bool,
-    /// When a payment with an id was first tried. Needed only if members have dropped old history.
+    /// When a payment with an id was first tried. Needed if members have dropped old history, or a wallet has begun the book after another head.
     #[arg(long, value_name = "TIME")]
     pub(super) created_at: Option<Time>,
     /// Where signed transfers are kept [default: the key file's name, with .journal added].

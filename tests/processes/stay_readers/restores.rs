@@ -68,11 +68,19 @@ async fn a_firm_that_was_left_out_comes_back_under_a_new_key_and_pays_no_old_id(
     net.pay(member(1), Output::new(70, firm.account.sub_account(7))).await?;
     assert_eq!(ending(&ended(&firm, "/v1/payments", &old).await), "saved");
     net.member(member(0)).kill();
+    let (made, folder) = (headwater_wallet::Time::now(), firm.folder.path().display());
     net.stay(&[0]).await?;
+    let by_hand = |from: &str| {
+        let payer = format!("--key {folder}/desk.key --journal {folder}/j --from {from}");
+        let order = format!("{} 5 --id wage --created-at {made}", firm.payee);
+        Desk::of(net, 1).ask(&format!("pay {order} {payer}"))
+    };
+    assert_says(by_hand(&firm.account.to_string()), "nothing was paid");
 
     let owner = funded_key(net, "new.key").await?.public();
     let new = Address { owner, ..firm.account };
     restore(&firm, new);
+    assert_says(by_hand(&format!("{new} --manifest next.json")), "under a new id");
     assert_eq!(balances(&firm, new).await?, [FUNDS - 5, 70]);
     let mut config = firm.config.clone();
     config["members"] = members(net, &[1]);

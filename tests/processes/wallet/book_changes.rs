@@ -107,15 +107,21 @@ async fn a_prepared_change_moves_an_account_with_no_book_only_if_it_has_the_link
     let (url, token) =
         (firm.net.plan().member(member(0)).api_url(), firm.net.folder(member(0)).join("token"));
     let ledger = firm.net.plan().ledger_url();
-    let send = |file: &str, flag: &str| {
-        let rekey = format!("rekey {} --no-key --book {shop} {flag}", firm.account);
+    let send = |file: &str, has_link: bool| {
+        let rekey = format!("rekey {} --no-key --book {shop}", firm.account);
         desk.run(&format!("{rekey} --prepare {file}")).unwrap();
+        if !has_link {
+            // As earlier releases could prepare it.
+            let mut prepared: Value = headwater_files::read_json(&folder.join(file)).unwrap();
+            prepared["transfers"].as_array_mut().unwrap().remove(0);
+            std::fs::write(folder.join(file), prepared.to_string()).unwrap();
+        }
         run(folder, &format!("sign {file} --key {owner} --yes"));
         let node = format!("--url {url} --token-file {} --ledger {ledger}", token.display());
         try_run(folder, &format!("send {file} {node}"))
     };
-    let refusal = send("bare.json", "--leave-ids").unwrap_err();
+    let refusal = send("bare.json", false).unwrap_err();
     assert!(refusal.contains("Prepare the change again"), "{refusal}");
-    let done = send("whole.json", "").unwrap();
+    let done = send("whole.json", true).unwrap();
     assert_eq!([&done["book"], &done["revoked"]], [&json!(shop), &json!(true)]);
 }

@@ -85,10 +85,32 @@ async fn an_account_that_moves_to_another_wallet_pays_no_id_again() {
     firm.as_owner(&format!("{} --book {shop}", firm.account)).unwrap();
     // The second wallet does not list that book yet, and would pay the invoice again.
     desk.fails(&move_till, "would stay there");
-    config["accounts"]["desk"] = firm.config["accounts"]["desk"].clone();
+    let forced = format!("{move_till} --leave-ids {}", desk.node);
+    let mut command = std::process::Command::new(BINARY);
+    let forced = command.args(forced.split(' ')).current_dir(firm.folder.path()).output();
+    assert!(!forced.unwrap().status.success());
+    let mut without_till = config.clone();
+    without_till["accounts"].as_object_mut().unwrap().remove("till");
+    for config in [&mut config, &mut without_till] {
+        config["accounts"]["desk"] = firm.config["accounts"]["desk"].clone();
+    }
+    second.restart_with(&without_till).await;
+    pay(&second, "power", "shop").await;
+    desk.run(&move_till).unwrap();
     second.restart_with(&config).await;
-    desk.run(&format!("{move_till} --leave-ids")).unwrap();
     assert_eq!(pay(&second, "invoice", "till").await["transfer"], paid["transfer"]);
     assert_eq!(pay(&second, "water", "till").await["status"], "saved");
-    assert_eq!(desk.paid().await, 750);
+    assert_eq!(desk.paid().await, 1000);
+}
+
+#[tokio::test]
+async fn an_account_can_leave_a_book_that_has_never_had_it() {
+    let firm = Firm::start(FUNDS).await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let (till, typo) = (desk.account("till", 0).await, desk.account("typo", 0).await);
+    firm.pay("rent", 5).await;
+    for book in [typo, firm.account, typo] {
+        let moved = desk.run(&format!("rekey {till} --book {book} --key till.key")).unwrap();
+        assert_eq!(moved["book"], json!(book));
+    }
 }

@@ -102,6 +102,31 @@ async fn no_command_pays_an_old_id_once_init_has_succeeded() {
 }
 
 #[tokio::test]
+async fn a_row_that_has_failed_with_its_head_keeps_its_date_on_any_journal() {
+    let ((firm, config, _), before) = (firm_of_two_heads().await, Time::now());
+    let folder = firm.folder.path();
+    std::fs::write(folder.join("wages.csv"), format!("id,to,amount\nbonus,{},7\n", firm.payee))
+        .unwrap();
+    let pay = |head, journal: &str, date: &str| {
+        let (from, folder) = (firm.account, folder.display());
+        let payer = format!("--from {from} --key {folder}/desk.key --journal {folder}/{journal}");
+        firm.run_in(head, &format!("pay --csv {folder}/wages.csv {payer} {date}")).unwrap_err()
+    };
+    let dated = format!("--created-at {before}");
+    settle(&firm).await;
+    assert!(pay(0, "kept", &dated).contains("nothing was paid"));
+    let wallet = firm.serve_next(&config).await;
+    for (journal, refusal) in [("kept", "under a new id"), ("lost", "--created-at")] {
+        for date in [&dated, ""] {
+            let said = pay(1, journal, date);
+            assert!(said.contains(refusal), "{said}");
+        }
+    }
+    assert_is_too_old(&wallet, "bonus", Some(before)).await;
+    assert_eq!(paid_in_next_head(&firm).await, 0);
+}
+
+#[tokio::test]
 async fn an_account_that_is_added_later_pays_no_old_id() {
     let ((firm, mut config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
     let desk = config["accounts"]["desk"].take();

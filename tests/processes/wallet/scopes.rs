@@ -123,7 +123,7 @@ async fn a_command_shares_the_ids_of_a_service_whose_book_is_its_account() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_id_that_an_ended_head_never_paid_is_free_in_the_next() {
+async fn an_id_that_an_ended_head_never_paid_is_not_paid_in_the_next() {
     let (firm, next) = (Firm::prepare(FUNDS).await, Net::funded(spec(2)).await);
     let [desk, later, mut cut_off] =
         [&firm.net, &next, &firm.net].map(|it| Desk::new(it, firm.folder.path()));
@@ -152,7 +152,14 @@ async fn an_id_that_an_ended_head_never_paid_is_free_in_the_next() {
     firm.end().await;
     firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
     desk.fails(&format!("{pay} --key new.key"), "nothing was paid");
-    later.run(&format!("{pay} --key desk.key")).unwrap();
+    later.fails(&format!("{pay} --key desk.key"), "under a new id");
+    later.run(&format!("{} --key desk.key", pay.replace("wage", "wage-again"))).unwrap();
+
+    // So it is with a row that was never signed.
+    desk.sheet(&[("bonus", 4)]);
+    let file = format!("pay --csv wages.csv --journal j --from {}", firm.account);
+    desk.fails(&format!("{file} --key new.key"), "nothing was paid");
+    later.fails(&format!("{file} --key desk.key"), "under a new id");
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ impl World {
     /// Whether the order is from after the settlement: by its date, or else by when this journal got it.
     pub fn is_for_next_head(&self, wallet: usize, id: &str, created_at_ms: Option<u64>) -> bool {
         let taken_ms = self.wallets[wallet].disk.0.borrow().taken_ms.get(id).copied();
+        // A command reads no file of orders.
+        let taken_ms = taken_ms.filter(|_| !self.wallets[wallet].is_command);
         self.head
             .settled_ms
             .is_some_and(|it| created_at_ms.or(taken_ms).is_none_or(|date| date >= it))
@@ -84,10 +86,7 @@ impl World {
                 require!(W2, !must_know, "{id} had ended, and is lost");
                 request.action == Action::Look
             }
-            Refusal::Settled => {
-                let is_freed = self.wallets[wallet].is_command && request.created_at_ms.is_none();
-                !is_freed && self.is_for_next_head(wallet, id, request.created_at_ms)
-            }
+            Refusal::Settled => self.is_for_next_head(wallet, id, request.created_at_ms),
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);

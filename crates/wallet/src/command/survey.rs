@@ -9,7 +9,7 @@ use headwater_book::*;
 use headwater_format::{Address, Output, TransferId, encode};
 use tokio::time::{sleep, timeout};
 
-use super::{Command, PAUSE, Progress, config, release, say_corrections};
+use super::{Command, PAUSE, Progress, config, is_over, say_corrections};
 use crate::Node;
 use crate::config::Remotes;
 use crate::core::{Core, Handle};
@@ -39,8 +39,6 @@ impl Command {
         own_ids: Option<impl Iterator<Item = &str>>,
         patience: Duration,
     ) -> Result<Survey> {
-        let orders = &mut orders.to_vec();
-        self.freed.date(orders)?;
         let (seeks_repeats, own_ids) = (own_ids.is_some(), own_ids.into_iter().flatten());
         let own_ids = own_ids.map(IdHash::of).collect();
         let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
@@ -81,7 +79,8 @@ impl Command {
         });
         let core = Core::new(config(self.signer, self.disowned), contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
-        release((&self.claims, &self.freed), &keys, &survey.replies, |_, _| false)?;
+        let over = keys.iter().zip(&survey.replies).filter(|it| is_over(it.1));
+        self.claims.claim(&Vec::from_iter(over.map(|it| *it.0)))?;
         Ok(survey)
     }
 }

@@ -7,13 +7,12 @@ use crate::*;
 
 impl<R: Rows> Engine<R> {
     /// In the head that has settled: the next one would pay it. So it might an id with no date, whose
-    /// order can follow with its true one. A command's journal frees the ids that fail for that.
+    /// order can follow with its true one.
     pub(super) fn refuse_to_fail(&self, task: &Task, is_new: bool) -> Option<Refusal> {
         let settled_ms = self.reader.status?.settled_ms.unwrap_or(self.payer.clock.time_ms());
         let end_ms = settled_ms.max(self.reader.memory.not_final_ms);
         let may_be_later = match task.created_at_ms {
             Some(created_at_ms) => created_at_ms >= end_ms,
-            None if self.reader.is_command => is_new && task.verdict.is_some(),
             None => is_new || task.arrived_ms >= Some(end_ms),
         };
         may_be_later.then_some(Refusal::Settled)
