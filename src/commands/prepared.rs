@@ -145,7 +145,9 @@ impl Prepared {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
         // With no fee a head could take it, and another reference could pass for the mark of a move.
+        // Another address of the same key would give the id another mark.
         if let ([transfer], Some(ledger), Some(id)) = (&self.transfers[..], self.ledger, &self.id)
+            && self.from == Address::owner_only(self.from.owner)
             && transfer.payment_tag() == Some(mark_of_id(ledger, self.from, id).tag())
             && transfer.body.fee > 0
             && transfer.body.outputs.iter().rev().skip(1).all(|it| it.reference.is_empty())
@@ -201,5 +203,25 @@ impl Prepared {
 pub fn add_witness(transfer: &mut Transfer, key: &SecretKey) {
     if !transfer.is_witnessed_by(&key.public()) {
         transfer.witnesses.insert(0, Witness::new(key, transfer.id()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{EntryId, Output};
+
+    use super::*;
+
+    #[test]
+    fn a_payments_id_is_marked_only_under_the_keys_own_address() {
+        let own = Address::owner_only(SecretKey::generate().public());
+        let other = Address { account: Some(SecretKey::generate().public()), ..own };
+        let is_payment = |from| {
+            let reference = mark_of_id(LedgerId::default(), from, "id").reference();
+            let outputs = vec![Output { reference, ..Output::new(5, own) }];
+            let body = Body { fee: 1, ..Body::new(vec![EntryId::default()], outputs) };
+            Prepared::paying((LedgerId::default(), from, "id"), body.sign([])).purpose().is_ok()
+        };
+        assert_eq!([own, other].map(is_payment), [true, false]);
     }
 }

@@ -48,6 +48,8 @@ pub(crate) enum Record {
     Pledged(Box<Pledge>),
     /// The calls before this were made under older rules than [`Rules::V6`].
     UpgradedToV6,
+    /// The calls before this were made under older rules than [`Rules::V7`].
+    UpgradedToV7,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +98,7 @@ impl Replayed {
             Record::UpgradedToV4 => ledger.upgrade(Rules::V4),
             Record::UpgradedToV5 => ledger.upgrade(Rules::V5),
             Record::UpgradedToV6 => ledger.upgrade(Rules::V6),
+            Record::UpgradedToV7 => ledger.upgrade(Rules::V7),
             Record::Pledged(pledge) => _ = ledger.pledge(&pledge),
             Record::WindowsHeld(heads) => _ = ledger.hold_windows(Held::These(heads)),
             Record::Time(time_ms) => {

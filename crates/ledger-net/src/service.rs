@@ -104,8 +104,8 @@ impl Service {
             journal_damaged_at: AtomicU64::new(0),
             leases: Leases::new(leases_ms),
         };
-        if service.read(Ledger::rules)? < Rules::V6 {
-            service.commit(|ledger| Ok((ledger.upgrade(Rules::V6), vec![Record::UpgradedToV6])))?;
+        if service.read(Ledger::rules)? < Rules::V7 {
+            service.commit(|ledger| Ok((ledger.upgrade(Rules::V7), vec![Record::UpgradedToV7])))?;
         }
         // What was changed while running stays, but for the settings that this start changes.
         if config != launched_with {

@@ -35,9 +35,11 @@ pub enum Rules {
     V4,
     /// A deposit keeps its tag. But a bought block can bring a window's last blocks back again and again.
     V5,
-    /// Also takes only one payment under a tag.
-    #[default]
+    /// Also takes only one payment under a tag. But it asks only whoever owns the first input.
     V6,
+    /// Every input's owner counts as the payer.
+    #[default]
+    V7,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

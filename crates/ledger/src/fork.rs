@@ -157,11 +157,10 @@ impl Ledger {
                 if block.tx_count() + self.config.background_tx < self.config.tx_per_block
                     && let Ok(verified) = Candidate::new(transfer.clone()).and_then(verify)
                     && !self.repeats_payment(&verified)
-                    && let own =
-                        transfer.payment_tag().and_then(|_| self.tags_of(&verified, &[]).pop())
-                    && own.is_none_or(|it| !tags.contains(&it))
+                    && let own = transfer.payment_tag().map(|_| self.tags_of(&verified, &[]))
+                    && own.iter().flatten().all(|it| !tags.contains(it))
                 {
-                    tags.extend(own);
+                    tags.extend(own.into_iter().flatten());
                     self.include_if_valid(&mut block, &verified.0);
                 }
             }

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::archive::{Key, Retired};
 use crate::state::DepositRecord;
-use crate::{Block, DepositState, Included, Ledger, OfferError, Verified};
+use crate::{Block, DepositState, Included, Ledger, OfferError, Rules, Verified};
 
 /// A payer, and its tag.
 pub type Tag = (Address, PublicKey);
@@ -107,11 +107,14 @@ impl Ledger {
         if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag))) {
             return Vec::new();
         }
-        let payer = match candidate.operation() {
-            Some(Operation::Deposit(terms)) => terms.refund,
-            _ => self.state.entries[&inputs[0]].entry.address,
+        // Whoever prepares a payment can put a coin of its own first.
+        let has_one_payer = self.state.rules < Rules::V7 || mutant("only-the-first-input-pays");
+        let paying = inputs.iter().take(if has_one_payer { 1 } else { inputs.len() });
+        let payers = match candidate.operation() {
+            Some(Operation::Deposit(terms)) => BTreeSet::from([terms.refund]),
+            _ => paying.map(|id| self.state.entries[id].entry.address).collect(),
         };
-        former.iter().copied().chain([(payer, tag)]).collect()
+        former.iter().copied().chain(payers.into_iter().map(|payer| (payer, tag))).collect()
     }
 
     /// Refuses a transfer that could take effect beside another under one of its

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use headwater_format::{Address, Hash, PaymentMark, Transfer};
+use headwater_format::{Address, Entry, Hash, PaymentMark, Transfer};
 use headwater_ledger::{
     Archive, Candidate, Erased, Ledger, OfferError, Rollback, Rows, Screened, Shelf, testkit,
 };
@@ -148,5 +148,31 @@ fn no_fork_brings_a_payment_back_beside_another_with_its_tag() {
         }
         let unchecked = || paid_after_fork(second_blocks, depth, &[0]);
         assert_eq!(headwater_mutants::ignoring("rollback-repeats-payment", unchecked), 2);
+    }
+}
+
+#[test]
+fn a_strangers_coin_in_front_does_not_free_a_payers_tag() {
+    let paid = |by_fork: bool| {
+        let (mut world, thief) = (World::new(), testkit::key("thief", 0));
+        let [first, second] = [(); 2].map(|()| marked_payment(&mut world));
+        let (mut body, coin) = (second.body, Entry::new(1, testkit::address(&thief)));
+        body.inputs.insert(0, world.ledger.faucet(&[coin]).unwrap()[0]);
+        body.fee += 1;
+        let second = body.sign([&thief, &world.payer]);
+        if by_fork {
+            let fork = vec![vec![first.clone(), second.clone()]];
+            world.ledger.roll_back(&Rollback { fork, ..Rollback::new(0, Erased::Drop) }).unwrap();
+        } else {
+            for it in [&first, &second] {
+                let _refusal = offer_checked(&mut world.ledger, it);
+                world.mine(1);
+            }
+        }
+        [first, second].iter().filter(|it| world.is_included(it)).count()
+    };
+    for by_fork in [false, true] {
+        assert_eq!(paid(by_fork), 1);
+        assert_eq!(headwater_mutants::ignoring("only-the-first-input-pays", || paid(by_fork)), 2);
     }
 }
