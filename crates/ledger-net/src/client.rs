@@ -26,8 +26,9 @@ use serde::de::DeserializeOwned;
 use crate::call::Call;
 use crate::gateways::Gateways;
 use crate::wire::{
-    AssetQuery, BlockPart, BlocksQuery, EntriesQuery, InfoQuery, IssueRequest, MAX_ENTRIES,
-    MAX_FORMER_TAGS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, ViewRequest,
+    AssetQuery, BlockPart, BlocksQuery, EntriesQuery, InfoQuery, IssueRequest, KeyQuery,
+    MAX_ENTRIES, MAX_FORMER_TAGS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest,
+    ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -275,9 +276,15 @@ impl LedgerClient {
         Ok(self.newest_life(id).await?.and_then(|head| head.withdrawal_is_final(number, own)))
     }
 
-    /// The heads that have not settled, and have `key` as a member's head key or fuel key, or have its pledge.
+    /// The heads that have `key` as a member's head key or fuel key, or have its pledge, until a final block ends that.
     pub async fn heads_served_by(&self, key: PublicKey) -> Answer<Vec<HeadId>> {
         self.get(&format!("keys/{key}/heads")).await
+    }
+
+    /// As [`Self::heads_served_by`], for a caller that then waits until this tip is final.
+    pub async fn heads_served_at_tip(&self, key: PublicKey) -> Answer<Vec<HeadId>> {
+        let query = KeyQuery { at_tip: true };
+        self.ask(Method::GET, &format!("keys/{key}/heads"), |it| it.query(&query)).await
     }
 
     /// Durable when it returns.

@@ -24,9 +24,9 @@ use crate::miner::Signal;
 use crate::service::{Failure, Service};
 use crate::threads::Threads;
 use crate::wire::{
-    AssetQuery, BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, IssueRequest, MAX_ENTRIES,
-    MAX_FORMER_TAGS, MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest,
-    TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
+    AssetQuery, BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, IssueRequest, KeyQuery,
+    MAX_ENTRIES, MAX_FORMER_TAGS, MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery,
+    RollbackRequest, TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
 };
 use crate::{ConfigChange, block_page};
 
@@ -212,8 +212,13 @@ async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
     json(app.service.read(|ledger| ledger.head_status(id))?)
 }
 
-async fn heads_served_by(State(app): Shared, Path(key): Path<PublicKey>) -> Reply {
-    json(app.service.read(|ledger| ledger.heads_served_by(key))?)
+async fn heads_served_by(
+    State(app): Shared,
+    Path(key): Path<PublicKey>,
+    Query(KeyQuery { at_tip }): Query<KeyQuery>,
+) -> Reply {
+    let heads = if at_tip { Ledger::heads_served_by } else { Ledger::heads_served_until_final };
+    json(app.service.read(|ledger| heads(ledger, key))?)
 }
 
 async fn pledge(State(app): Shared, body: Bytes) -> Reply {

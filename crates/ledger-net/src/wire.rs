@@ -124,6 +124,13 @@ pub(crate) struct InfoQuery {
     pub wait_ms: Option<u64>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyQuery {
+    /// Leaves out the heads that only a rollback could make the key serve again.
+    #[serde(default)]
+    pub at_tip: bool,
+}
+
 /// Each costs a scan of the queue.
 pub(crate) const MAX_FORMER_TAGS: usize = 16;
 

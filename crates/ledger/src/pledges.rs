@@ -13,6 +13,7 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::state::HeadRecord;
 
 /// A pledge has no fee, so each fuel key gets only so many.
 const MAX_PLEDGES: u32 = 256;
@@ -48,6 +49,15 @@ pub(crate) struct Pledges {
     by_key: BTreeMap<PublicKey, (HeadId, u32)>,
     /// By fuel key.
     counts: BTreeMap<PublicKey, u32>,
+}
+
+impl Pledges {
+    /// Whether `key` is set aside for a manifest that this head does not have yet.
+    pub fn is_for(&self, key: PublicKey, head: &HeadRecord) -> bool {
+        let is_ahead =
+            |it: &(HeadId, u32)| it.1 > head.manifest.edition() && it.0 == head.head_id();
+        self.by_key.get(&key).is_some_and(is_ahead)
+    }
 }
 
 fn digest(ledger: LedgerId, head: HeadId, edition: u32, keys: [PublicKey; 2]) -> Hash {

@@ -15,7 +15,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::archive::Key;
 use crate::lives::Ending;
-use crate::state::{EventKey, Stage};
+use crate::state::{Change, EventKey, HeadRecord, Stage};
 use crate::{DepositState, Ledger, LedgerEntry};
 
 const VIEW_FUEL_ENTRIES: usize = 64;
@@ -180,6 +180,24 @@ impl Ledger {
         let all = (key, HeadId::default())..=(key, HeadId([u8::MAX; 32]));
         let pledged = self.pledged_to(key).filter(|it| !self.state.by_key.contains(&(key, *it)));
         self.state.by_key.range(all).map(|(_, id)| *id).chain(pledged).collect()
+    }
+
+    /// As [`Self::heads_served_by`], with those that a rollback could make it serve again.
+    pub fn heads_served_until_final(&self, key: PublicKey) -> Vec<HeadId> {
+        let earlier = self.undo.iter().flatten().filter_map(|change| match change {
+            Change::Head(_, Some(old)) => Some(old),
+            _ => None,
+        });
+        let has_key = |old: &&HeadRecord| {
+            let mut cards = old.manifest.members.iter();
+            let is_listed = cards.any(|it| [it.keys.head, it.keys.fuel].contains(&key));
+            !old.has_ended() && (is_listed || self.pledges.is_for(key, old))
+        };
+        let mut heads = self.heads_served_by(key);
+        for head in earlier.filter(has_key).map(HeadRecord::head_id) {
+            heads.extend((!heads.contains(&head)).then_some(head));
+        }
+        heads
     }
 
     pub fn head(&self, id: LifeId) -> Option<HeadOnLedger> {

@@ -2,16 +2,20 @@
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::fingerprint;
-use headwater_format::{Manifest, PagesPaid, PublicKey};
+use headwater_format::{HeadId, Manifest, PagesPaid, PublicKey};
 use headwater_ledger_net::{LedgerClient, Views};
 
 use crate::output::Output;
 
 /// The ledger knows members' keys, and those that are pledged. It does not know a watchtower's.
 pub async fn require_no_head(ledger: &LedgerClient, key: PublicKey) -> Result<()> {
-    if let Some(&head) = ledger.heads_served_by(key).await?.first() {
+    require_none(&ledger.heads_served_by(key).await?)
+}
+
+fn require_none(served: &[HeadId]) -> Result<()> {
+    if let Some(&head) = served.first() {
         bail!(
-            "this key still guards the head {}, and needs its fuel until that has settled",
+            "this key still guards the head {}, and needs its fuel until that has settled for good",
             fingerprint(head)
         );
     }
@@ -20,7 +24,7 @@ pub async fn require_no_head(ledger: &LedgerClient, key: PublicKey) -> Result<()
 
 /// At the tip, neither the head that it `served` needs this key, nor any that the ledger knows of.
 pub async fn require_free(ledger: &LedgerClient, key: PublicKey, served: &Manifest) -> Result<()> {
-    require_no_head(ledger, key).await?;
+    require_none(&ledger.heads_served_at_tip(key).await?)?;
     let head = ledger.newest_life(served.head_id()).await?;
     let name = fingerprint(served.head_id());
     let unpaid = || {
