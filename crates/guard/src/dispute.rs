@@ -9,6 +9,7 @@ use headwater_mutants::mutant;
 use crate::Context;
 use crate::contest::{self, Moment, Pick};
 use crate::fuel::{ExitFuel, cover, dispute_fee, spend, total};
+use crate::lasting::Lasting;
 use crate::offering::{Job, Offering};
 use crate::staying::Staying;
 
@@ -16,14 +17,13 @@ use crate::staying::Staying;
 pub(crate) struct Disputes {
     /// It outlasts an erased close too, as the contest that was signed for it can still be replayed.
     pick: Option<Pick<Certificate>>,
-    /// See [`crate::Guard::expecting_higher`].
-    pub expects_higher: bool,
     pub staying: Staying,
 }
 
 impl Disputes {
-    pub fn offer(&mut self, context: &Context, offering: &mut Offering) {
-        let Some(operation) = self.due(context, offering) else {
+    /// `lasting` is there for a guard that is [expecting higher](crate::Guard::expecting_higher).
+    pub fn offer(&mut self, context: &Context, offering: &mut Offering, lasting: Option<&Lasting>) {
+        let Some(operation) = self.due(context, offering, lasting) else {
             return offering.forget(|job| job == Job::Dispute);
         };
         if let Some(inputs) = inputs_for(context, offering) {
@@ -32,10 +32,17 @@ impl Disputes {
         }
     }
 
-    fn due(&mut self, context: &Context, offering: &Offering) -> Option<Operation> {
+    fn due(
+        &mut self,
+        context: &Context,
+        offering: &Offering,
+        lasting: Option<&Lasting>,
+    ) -> Option<Operation> {
         let (head, knows, on_ledger) = (context.life, context.knows, context.view.head.as_ref()?);
         let higher = knows.highest_accepted(on_ledger);
         let highest = higher.unwrap_or(&on_ledger.certificate);
+        let fee = context.fees.dispute_fee;
+        let keeps_its_fee = lasting.is_some_and(|it| it.fees(context.view, fee) < 2);
         match on_ledger.phase {
             Phase::Settled { .. } => None,
             _ if context.view.ending().is_some() => {
@@ -49,9 +56,8 @@ impl Disputes {
                 let closer =
                     |it: &Certificate| offering.closer(context.manifest.at(it.header.edition()));
                 let closer = closer(highest).or_else(|| closer(&on_ledger.certificate));
-                let can_spare =
-                    offering.can_spare(Job::Dispute, &context.fuel, context.fees.dispute_fee);
-                let (_, by) = closer.filter(|_| knows.closing && can_spare)?;
+                let can_spare = offering.can_spare(Job::Dispute, &context.fuel, fee);
+                let (_, by) = closer.filter(|_| knows.closing && can_spare && !keeps_its_fee)?;
                 Some(Operation::Close { head, by, certificate: higher.cloned() })
             }
             Phase::Closed { blocks_left: 0, .. } => {
@@ -60,8 +66,7 @@ impl Disputes {
             Phase::Closed { .. } if mutant("no-contest") => None,
             // It may take the last fee: `Settle` has no deadline, and anyone can pay for that.
             Phase::Closed { blocks_left, .. } => {
-                let is_short = total(&context.view.fuel) / 2 < context.fees.dispute_fee;
-                let moment = Moment { blocks_left, keeps_its_fee: self.expects_higher && is_short };
+                let moment = Moment { blocks_left, keeps_its_fee };
                 let accepts = |it: &_| on_ledger.accepts(it);
                 let offer = contest::decide(&mut self.pick, moment, knows.certificates(), accepts);
                 offer.map(|certificate| Operation::Contest { certificate })
@@ -94,8 +99,8 @@ fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 {
     }
 }
 
-/// The reserve if it can pay, and otherwise whatever there is: a dispute outbids any routine offer
-/// that was using it.
+/// The reserve if it can pay, and otherwise whatever there is: a dispute outbids the one routine offer
+/// that may be using it.
 fn inputs_for(context: &Context, offering: &Offering) -> Option<Vec<FuelEntry>> {
     let (fuel, fee) = (&context.fuel, context.fees.dispute_fee);
     offering

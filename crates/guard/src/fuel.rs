@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use headwater_format::{
     Address, Body, EntryId, FuelEntry, HeadView, Manifest, Operation, Output, Terms,
 };
+use headwater_mutants::mutant;
 
 /// Dispute fees kept aside. A lone member pays for a close, a contest and a settle, and a rollback
 /// gives back the fees that it erases. The rest is for pages, and for contests after restarts.
@@ -32,6 +33,16 @@ pub fn dearer<'a>(one: &'a Manifest, other: &'a Manifest) -> &'a Manifest {
 /// What a dispute costs on this ledger.
 pub(crate) fn dispute_fee(view: &HeadView, terms: &Terms) -> u64 {
     terms.dispute_fee.max(view.min_fee)
+}
+
+/// `terms`, with what a dispute costs on this ledger for their fee. Fuel is counted by these.
+pub fn priced(terms: &Terms, min_fee: u64) -> Terms {
+    let least = if mutant("reserve-ignores-the-least-fee") { 0 } else { min_fee };
+    Terms { dispute_fee: terms.dispute_fee.max(least), ..*terms }
+}
+
+pub(crate) fn is_final(view: &HeadView, fuel: &FuelEntry) -> bool {
+    fuel.height <= view.last_final.height
 }
 
 /// What a fuel key has, and what the fees of leaving the head come to.
@@ -136,8 +147,8 @@ impl Loan {
 /// Whether the fuel is what a [`Loan`] leaves of a reserve, for a process that did not see it made:
 /// one routine fee is gone, and the change of one entry may have yet to become final.
 pub(crate) fn lacks_one_fee(view: &HeadView, terms: &Terms) -> bool {
-    let is_final = |fuel: &FuelEntry| fuel.height <= view.last_final.height;
-    let lasting: Vec<_> = view.fuel.iter().copied().filter(is_final).collect();
+    let terms = &priced(terms, view.min_fee);
+    let lasting: Vec<_> = view.fuel.iter().copied().filter(|it| is_final(view, it)).collect();
     total(&view.fuel) > reserve_amount(terms) - terms.dispute_fee
         && total(&lasting) >= reserve_amount(terms) - reserve_entry_amount(terms)
 }
@@ -151,14 +162,17 @@ pub(crate) struct FuelSplit {
     /// What all fees but that of `Settle` may add up to.
     pub spare: u64,
     has_reserve: bool,
+    /// The working entries that a dispute may need for lack of a reserve.
+    held_back: Vec<EntryId>,
 }
 
 impl FuelSplit {
     /// The reserve is the oldest entries of a fitting size. New entries are always younger, so
     /// they never push one out into the hands of routine work.
     pub fn new(view: &HeadView, terms: &Terms) -> Self {
+        let terms = &priced(terms, view.min_fee);
         let needed = reserve_amount(terms);
-        let is_final = |fuel: &FuelEntry| fuel.height <= view.last_final.height;
+        let is_final = |fuel: &FuelEntry| is_final(view, fuel);
         let mut entries = view.fuel.clone();
         entries.sort_by_key(|fuel| (fuel.height, fuel.entry.amount, fuel.id));
 
@@ -184,7 +198,18 @@ impl FuelSplit {
         }
 
         let spare = total(&view.fuel).saturating_sub(dispute_fee(view, terms));
-        let this = Self { reserve, working, shortfall, spare, has_reserve };
+        // A dispute outbids any one routine offer, but not the sum of several. And what has filled
+        // the reserve may be a gift, which a rollback takes back.
+        let may_be_needed = |fuel: &&FuelEntry| match fuel.entry.amount < terms.dispute_fee {
+            true => !mutant("small-entries-are-working-fuel"),
+            false => !is_large(fuel) && !mutant("a-gift-fills-the-reserve"),
+        };
+        // Once the head has ended, a rollback leaves no more to pay for than one exit.
+        let lasting = total(&Vec::from_iter(reserve.iter().copied().filter(is_final)));
+        let is_safe = has_reserve || (view.end_height().is_some() && lasting >= needed / 2);
+        let at_risk = working.iter().filter(|_| !is_safe && view.head.is_some());
+        let held_back = at_risk.filter(may_be_needed).map(|it| it.id).collect();
+        let this = Self { reserve, working, shortfall, spare, has_reserve, held_back };
         if view.final_certificate().is_some() {
             this.for_payouts(view, view.min_fee, 0)
         } else {
@@ -197,7 +222,15 @@ impl FuelSplit {
     pub fn for_a_claim(self, view: &HeadView, dispute_fee: u64) -> Self {
         let kept = if view.final_certificate().is_some() { 0 } else { 2 };
         let kept = (total(&view.fuel) / dispute_fee).min(kept) * dispute_fee;
-        self.for_payouts(view, view.min_fee.max(view.crowded_out_fee.saturating_add(1)), kept)
+        let bid = view.min_fee.max(view.crowded_out_fee.saturating_add(1));
+        // Nor does it bid with the small entries that the exit would have to take together.
+        let (small, whole): (Vec<_>, Vec<_>) =
+            view.fuel.iter().partition(|it| it.entry.amount < dispute_fee);
+        let lacking = kept.saturating_sub(total(&whole));
+        let needed = cover(small, lacking).filter(|_| lacking > 0).unwrap_or_default();
+        let mut this = self.for_payouts(view, bid, kept);
+        this.working.retain(|it| !needed.contains(it));
+        this
     }
 
     /// Another guard may share the key, so the reserve goes to payouts only when nothing else can `bid`.
@@ -205,7 +238,7 @@ impl FuelSplit {
         if cover(self.working.iter().copied(), bid).is_none() {
             self.working.append(&mut self.reserve);
         }
-        Self { spare: total(&view.fuel) - kept, ..self }
+        Self { spare: total(&view.fuel) - kept, held_back: Vec::new(), ..self }
     }
 
     /// Until its own reserve is there, it leaves that of the `present` fee alone. That is also
@@ -214,7 +247,7 @@ impl FuelSplit {
         let is_needed = |fuel: &mut FuelEntry| !self.has_reserve && present.reserve.contains(fuel);
         let spared: Vec<_> = self.working.extract_if(.., is_needed).collect();
         self.reserve.extend(spared);
-        Self { spare: present.spare, ..self }
+        Self { spare: present.spare, held_back: present.held_back.clone(), ..self }
     }
 
     pub fn has_reserve(&self) -> bool {
@@ -238,6 +271,10 @@ impl FuelSplit {
 
     pub fn has(&self, id: &EntryId) -> bool {
         self.all().any(|fuel| fuel.id == *id)
+    }
+
+    pub fn is_held_back(&self, id: &EntryId) -> bool {
+        self.held_back.contains(id)
     }
 
     pub fn is_working(&self, id: &EntryId) -> bool {

@@ -2,8 +2,9 @@
 
 use headwater_format::limits::MAX_APPROVED;
 use headwater_format::{
-    Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Manifest, Operation, Phase,
+    Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Manifest, Operation, Phase, PublicKey,
 };
+use headwater_mutants::mutant;
 
 use crate::bidding::{DutyOrder, Wait, Waits, Work};
 use crate::fuel::{WORKING_ENTRIES, cover, reserve_amount, spend, total};
@@ -254,11 +255,12 @@ fn turn(hash: &[u8; 32]) -> u64 {
 }
 
 /// Anyone can `Recover` a deposit, so this is a courtesy, and must not become a way to drain fuel.
-/// A stranger's deposit is refunded only if the head could have absorbed it, at the least fee, and
-/// while there is fuel to spare.
+/// It outbids a crowd only for coin that comes to the `own` funds key. Any other refund gets the least
+/// fee, which its deposit cost too, while there is fuel to spare. A stranger's deposit must also be
+/// one that the head could have absorbed.
 pub(crate) fn offer_refunds(
     context: &Context,
-    duty: DutyOrder,
+    (duty, own): (DutyOrder, PublicKey),
     offering: &mut Offering,
     waits: &mut Waits,
 ) {
@@ -271,18 +273,19 @@ pub(crate) fn offer_refunds(
     let mut due = Vec::new();
     for (id, deposit) in view.deposits.iter().filter(|(_, deposit)| is_lapsed(deposit)) {
         let wait = waits.of(Work::Refund(*id));
-        let fee = if is_members(deposit) {
+        let is_own = deposit.refund.owner == own;
+        let fee = if (is_own && deposit.asset().is_coin()) || mutant("bid-for-any-refund") {
             context.fees.routine_bid(wait)
-        } else if has_spare_fuel && context.manifest.takes(deposit) {
+        } else if has_spare_fuel && (is_members(deposit) || context.manifest.takes(deposit)) {
             context.fees.min_fee
         } else {
             continue;
         };
         if context.manifest.is_worth_refunding(deposit, fee) && duty.is_on_duty(turn(&id.0), wait) {
-            due.push((!is_members(deposit), *id, fee));
+            due.push(((!is_own, !is_members(deposit)), *id, fee));
         }
     }
-    due.sort_by_key(|(is_strangers, ..)| *is_strangers);
+    due.sort_by_key(|(place, ..)| *place);
     due.truncate(MAX_REFUNDS_IN_FLIGHT);
     offering.forget(|job| matches!(job, Job::Recover(id) if due.iter().all(|due| due.1 != id)));
     for (_, deposit, fee) in due {

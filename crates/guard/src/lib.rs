@@ -12,10 +12,12 @@ mod dispute;
 mod fanout;
 mod fuel;
 mod funding;
+mod lasting;
 mod lists;
 mod offering;
 mod reshape;
 mod rival;
+mod seat;
 mod staying;
 mod tower;
 mod trace;
@@ -33,10 +35,13 @@ use crate::dispute::Disputes;
 use crate::fanout::Fanout;
 use crate::fuel::FuelSplit;
 use crate::funding::Funding;
+use crate::lasting::Lasting;
 use crate::offering::Offering;
 
 pub use crate::dispute::exit_fuel;
-pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, dearer, fuel_plan, pay_for, reserve_amount};
+pub use crate::fuel::{
+    ExitFuel, RESERVE_DISPUTES, dearer, fuel_plan, pay_for, priced, reserve_amount,
+};
 pub use crate::rival::{Rival, rival};
 pub use crate::tower::{Unwanted, supersedes};
 pub use crate::trace::{may_have_traced, trace_payers, traces};
@@ -106,6 +111,11 @@ impl<'a> Knowledge<'a> {
 pub struct Guard {
     /// The newest that it knows the head to have.
     known: KnownManifest,
+    /// That of the manifest which it began with.
+    given_edition: u32,
+    is_exit: bool,
+    /// None unless it is [expecting higher](Self::expecting_higher).
+    lasting: Option<Lasting>,
     /// One that the owner has approved, and the ledger may not know.
     coming: Option<Manifest>,
     is_taken_back: bool,
@@ -191,7 +201,8 @@ impl<'a> Context<'a> {
     ) -> Self {
         let is_agreed = knows.best.is_some_and(|best| best.header.changing().is_some());
         let wanted = coming.filter(|_| !is_taken_back || is_agreed);
-        let (terms, next) = (view.terms(manifest), wanted.unwrap_or(manifest).terms);
+        let [terms, next] = [view.terms(manifest), wanted.unwrap_or(manifest).terms]
+            .map(|it| priced(&it, view.min_fee));
         let is_dearer = next.dispute_fee > terms.dispute_fee && !view.shows_close();
         let (fees, fuel) = (Fees::new(view, &terms), FuelSplit::new(view, &terms));
         let dearer = is_dearer.then(|| FuelSplit::new(view, &next).sparing(&fuel));
@@ -214,6 +225,9 @@ impl Guard {
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
         Self {
             life: manifest.head_id(),
+            given_edition: manifest.edition(),
+            is_exit: false,
+            lasting: None,
             coming: None,
             is_taken_back: false,
             awaits_joiners: false,
@@ -235,9 +249,13 @@ impl Guard {
 
     /// For an owner that holds no reserve, and may yet be shown a higher certificate. The guard then
     /// keeps its last fee until the window's run begins, so that no decoy can take it before.
-    pub fn expecting_higher(mut self, expects_higher: bool) -> Self {
-        self.disputes.expects_higher = expects_higher;
-        self
+    pub fn expecting_higher(self, expects_higher: bool) -> Self {
+        Self { lasting: expects_higher.then(Lasting::default), ..self }
+    }
+
+    /// For an owner that only wants out. The guard then pays for disputes, and for no routine work.
+    pub fn for_an_exit(self) -> Self {
+        Self { is_exit: true, ..self }
     }
 
     /// The guard then sets fuel aside for its fee, and announces it once a header names it.
@@ -288,6 +306,7 @@ impl Guard {
         {
             return Vec::new();
         }
+        let is_guarding = self.guards(view, knows.best);
         let mut context = Context::new(
             (self.known.newest(), self.coming.as_ref()),
             self.is_taken_back,
@@ -295,6 +314,10 @@ impl Guard {
             view,
             knows,
         );
+        if !is_guarding {
+            let Some(own) = self.last_own_terms(context.manifest) else { return Vec::new() };
+            (context.fees, context.fuel) = (Fees::new(view, &own), FuelSplit::new(view, &own));
+        }
         if self.is_left_out(view) {
             context.fuel = context.fuel.for_payouts(view, view.min_fee, 0);
         }
@@ -306,14 +329,21 @@ impl Guard {
             self.funding.begin_tip();
         }
 
-        self.disputes.offer(&context, offering);
-        if let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) {
-            funding::offer_header(&context, head, offering, waits);
+        let is_leaving = knows.closing || view.shows_close();
+        if is_guarding {
+            self.disputes.offer(&context, offering, self.lasting.as_ref());
         }
-        if knows.closing || view.shows_close() {
+        if is_guarding && is_leaving {
             let needs = exit_fuel(view, self.known.newest(), knows.best).needs;
             reshape::offer_for_exit(&context, offering, needs);
-        } else {
+        }
+        if self.is_exit && !mutant("exit-does-routine-work") {
+            return self.take_outgoing(view);
+        }
+        if let Some(head) = view.head.as_ref().filter(|it| is_guarding && it.phase == Phase::Open) {
+            funding::offer_header(&context, head, offering, waits);
+        }
+        if is_guarding && !is_leaving {
             trace::offer(&context, offering, waits);
             reshape::offer(&context, offering, waits);
         }
@@ -321,7 +351,7 @@ impl Guard {
         let shown = view.head.as_ref().map(|head| &head.certificate);
         let edition = knows.best.into_iter().chain(shown).map(|it| it.header.edition()).max();
         let members = self.known.newest().at(edition.unwrap_or(0));
-        if let Some((member, _)) = offering.closer(members) {
+        if let Some((member, _)) = offering.closer(members).filter(|_| is_guarding) {
             let duty = DutyOrder::new(member, members.members.len());
             match &view.head {
                 None => funding::offer_open(&context, offering, waits),
@@ -333,14 +363,23 @@ impl Guard {
             }
             if is_new_tip {
                 lists::offer(&context, duty, offering, waits);
-                funding::offer_refunds(&context, duty, offering, waits);
+                let own = members.members[member].keys.funds;
+                funding::offer_refunds(&context, (duty, own), offering, waits);
                 self.fanout.offer(&context, duty, offering);
             }
         } else if is_new_tip && !mutant("only-members-pay-lists") {
             // Those who stay may never pay what a firm withdrew before it left.
             lists::offer(&context, DutyOrder::new(0, 1), offering, waits);
         }
-        offering.take_outgoing()
+        self.take_outgoing(view)
+    }
+
+    fn take_outgoing(&mut self, view: &HeadView) -> Vec<Transfer> {
+        let offers = self.offering.take_outgoing();
+        if let Some(lasting) = &mut self.lasting {
+            offers.iter().for_each(|it| lasting.note(view, it));
+        }
+        offers
     }
 
     /// In place of [`Self::offers`], for someone who only pays a head's lists and pages. Call it once
@@ -394,8 +433,9 @@ impl Guard {
     /// That fee publishes the header that a member owes after losing data.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
         let terms =
-            &announced_if_dearer(view).map_or(view.terms(self.known.newest()), |it| it.terms);
-        FuelSplit::new(view, terms).needs_more(terms, fuel::dispute_fee(view, terms))
+            announced_if_dearer(view).map_or(view.terms(self.known.newest()), |it| it.terms);
+        let terms = &priced(&terms, view.min_fee);
+        FuelSplit::new(view, terms).needs_more(terms, terms.dispute_fee)
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {

@@ -26,6 +26,13 @@ pub(crate) enum Job {
     Payout(u64),
 }
 
+impl Job {
+    /// Whether it is needed to get a reserve, or to be safe without one.
+    fn may_use_held_back(self) -> bool {
+        matches!(self, Self::Reshape | Self::Trace | Self::Publish(_))
+    }
+}
+
 struct Offer {
     transfer: Transfer,
     is_sent_at_tip: bool,
@@ -61,7 +68,10 @@ impl Offering {
     pub fn begin_tip(&mut self, fuel: &FuelSplit) {
         self.in_flight.retain(|job, offer| {
             let may_use_reserve = matches!(job, Job::Dispute | Job::Publish(_));
-            let may_use = |id| if may_use_reserve { fuel.has(id) } else { fuel.is_working(id) };
+            let may_use = |id| match may_use_reserve {
+                true => fuel.has(id),
+                false => fuel.is_working(id) && (job.may_use_held_back() || !fuel.is_held_back(id)),
+            };
             std::mem::take(&mut offer.is_sent_at_tip)
                 && offer.transfer.body.inputs.iter().all(may_use)
         });
@@ -77,12 +87,16 @@ impl Offering {
         self.in_flight.retain(|job, _| !is_done(*job));
     }
 
-    /// The working entries that no other job is using.
+    /// The working entries that no other job is using. Those that are held back are in one offer at most.
     pub fn free_fuel(&self, job: Job, fuel: &FuelSplit) -> Vec<FuelEntry> {
         let others = || self.in_flight.iter().filter(|(other, _)| **other != job);
         let is_taken =
             |it: &FuelEntry| others().any(|(_, offer)| offer.transfer.body.inputs.contains(&it.id));
-        fuel.working.iter().filter(|it| !is_taken(it)).copied().collect()
+        let is_held_back = |it: &FuelEntry| fuel.is_held_back(&it.id);
+        let takes_all = job.may_use_held_back()
+            && !fuel.working.iter().any(|it| is_held_back(it) && is_taken(it));
+        let is_free = |it: &&FuelEntry| !is_taken(it) && (takes_all || !is_held_back(it));
+        fuel.working.iter().filter(is_free).copied().collect()
     }
 
     /// Whether the fee for `Settle` is left if this job pays `fee`, and all others pay theirs.

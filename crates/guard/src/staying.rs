@@ -7,7 +7,7 @@ use headwater_format::{
 };
 use headwater_mutants::mutant;
 
-use crate::fuel::{ExitFuel, dispute_fee, reserve_amount};
+use crate::fuel::{ExitFuel, priced, reserve_amount};
 use crate::{Context, Guard};
 
 /// A ledger that knows no stays must not keep the owner's money for ever. So in one of this many
@@ -76,7 +76,8 @@ impl Guard {
     /// What a stay takes: this exit, every page, and then a whole reserve, without which the new
     /// life would sign nothing.
     pub fn stay_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
-        let (exit, terms) = (self.exit_fuel(view, best), view.terms(self.known.newest()));
+        let exit = self.exit_fuel(view, best);
+        let terms = priced(&view.terms(self.known.newest()), view.min_fee);
         let headers = best.into_iter().chain(view.head.as_ref().map(|it| &it.certificate));
         let own = headers.map(|it| it.header.other_owners.page_count()).max().unwrap_or(0);
         let earlier = view.lives.iter().flat_map(|it| &it.ended).map(|it| match &it.pages {
@@ -84,7 +85,7 @@ impl Guard {
             PagesPaid::All { .. } => 0,
         });
         // One more contest is for the header that the ledger has, and one fee reshapes the rest.
-        let fees = dispute_fee(view, &terms).saturating_mul(FURTHER_CONTESTS + 2);
+        let fees = terms.dispute_fee.saturating_mul(FURTHER_CONTESTS + 2);
         let pages = view.min_fee.saturating_mul(earlier.fold(own, u64::saturating_add));
         let more = [fees, pages, reserve_amount(&terms)];
         ExitFuel { needs: more.into_iter().fold(exit.needs, u64::saturating_add), ..exit }

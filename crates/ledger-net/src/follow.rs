@@ -126,7 +126,8 @@ impl Views {
         Self { lease_file: Some(file), ..self }
     }
 
-    /// It goes on to each later life that is final, whoever has stayed. That is safe for one who only guards.
+    /// It goes on to each later life that is final, whoever has stayed. A guard pays for
+    /// nothing in a life that may lack its member.
     pub fn following_stays(self) -> Self {
         Self { follows: Follows::All, ..self }
     }

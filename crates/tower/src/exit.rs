@@ -25,6 +25,9 @@ const NOT_OPENED: &str = "the main ledger does not have this head, so it holds n
 const HAS_STAYED: &str = "nothing was paid out, as the head has gone on after a stay, with this \
     firm in it. To close it again, run this with --yes";
 
+const HAS_LEFT: &str = "this firm has left the head, and the others have raised the dispute fee \
+    since, so this pays none. Once they have settled, `headwater claim` pays what the firm still owns there";
+
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Exit {
@@ -190,9 +193,10 @@ impl Exit {
             self.fuel.clone(),
             Some(self.closer.clone()),
         )
+        .for_an_exit()
         .expecting_higher(self.expects_higher);
         let (mut tip, life) = (None, self.manifest.get().life());
-        let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
+        let until_final = |view: &HeadView, guard: &Guard, _: &Lookout| {
             let best = best.borrow().clone().expect("an exit starts with a certificate");
             let Some(forecast) = self.forecast_at(view, &best) else {
                 return ControlFlow::Break(Err(anyhow!(NOT_OPENED)));
@@ -208,6 +212,10 @@ impl Exit {
             }
             if view.final_header().is_some() {
                 return ControlFlow::Break(Ok(forecast));
+            }
+            if !forecast.steps.is_empty() && view.shows_close() && !guard.guards(view, Some(&best))
+            {
+                return ControlFlow::Break(Err(anyhow!(HAS_LEFT)));
             }
             if tip.replace(view.tip) != Some(view.tip) {
                 at_tip(&forecast);

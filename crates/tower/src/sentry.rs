@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest, PublicKey};
-use headwater_guard::{Guard, Unwanted, reserve_amount};
+use headwater_guard::{Guard, Unwanted, priced, reserve_amount};
 use headwater_ledger_net::{Lookout, now};
 use headwater_marks::{Contact, Reply, obstacle_after_a_stay};
 use headwater_release::Image;
@@ -250,7 +250,7 @@ impl Sentry {
             let why = || format!("its fuel key needs {} to see this close through", fuel.needs);
             return (!fuel.is_enough()).then(why);
         }
-        let reserve = reserve_amount(&view.terms(&self.manifest.get()));
+        let reserve = reserve_amount(&priced(&view.terms(&self.manifest.get()), view.min_fee));
         (!guard.has_reserve(view)).then(|| {
             format!(
                 "its fuel key has no dispute reserve: it needs over {reserve} in final entries on the main ledger"

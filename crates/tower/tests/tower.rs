@@ -402,6 +402,29 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
 }
 
 #[tokio::test]
+async fn a_former_members_exit_ends_if_the_others_have_raised_the_fee() {
+    let mut stage = Stage::new().await;
+    let (first, mut stayers) = (stage.head.manifest.clone(), stage.head.members.clone());
+    let leaver = stayers.pop().unwrap();
+    for fees in [1, 2] {
+        let mut next = stage.head.manifest_with(&stayers);
+        next.terms.dispute_fee *= fees;
+        stage.head.certify_at(Some(headwater_format::Changing::Announcing { next: next.hash() }));
+        let sync = stage.head.absorb(&[]);
+        stage.post(sync).await;
+        stage.post(Operation::Amend { manifest: next.alone() }).await;
+        stage.head.turn(next, stayers.clone());
+    }
+    let last = stage.head.certify();
+    stage.post(stage.head.close(0, Some(last))).await;
+
+    let exit = Exit::new(stage.ledger.clone(), first, leaver.funds, stage.fuel("exit").await);
+    let (exit, (_best, best)) = (exit.await.unwrap(), watch::channel(Some(stage.newest.into())));
+    let refusal = exit.run(best, |_| panic!("it waits for a settlement")).await.unwrap_err();
+    assert!(refusal.to_string().contains("raised the dispute fee"), "{refusal}");
+}
+
+#[tokio::test]
 async fn it_vouches_for_no_snapshot_under_a_fee_that_it_could_not_pay() {
     let mut stage = Stage::new().await;
     let tower = stage.start_tower(None).await;

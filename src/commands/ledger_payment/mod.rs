@@ -11,7 +11,7 @@ use headwater_files::{read_key, read_manifest};
 use headwater_format::{
     Address, Entry, HeadAddress, HeadId, HeadView, Invalid, LedgerId, SecretKey, Transfer,
 };
-use headwater_guard::{dearer, fuel_plan};
+use headwater_guard::{dearer, fuel_plan, priced};
 use headwater_ledger_net::{LedgerClient, LedgerError, OfferError, Stamp, TransferStatus, Views};
 use serde_json::json;
 
@@ -129,7 +129,8 @@ impl Args {
             ensure!(!payees.contains(&to.plain()), "{to} is given twice");
             payees.push(to.plain());
         }
-        let ledger_id = ledger.info().await?.ledger;
+        let info = ledger.info().await?;
+        let ledger_id = info.ledger;
         let manifest = || {
             let manifest = read_manifest(&self.manifest).context("--manifest")?;
             ensure!(manifest.ledger == ledger_id, "--manifest is for another main ledger");
@@ -158,7 +159,14 @@ impl Args {
                     payees.iter().all(|it| *it == Address::owner_only(it.owner)),
                     "fuel counts only at a key's own address, as `configure` or `keygen` prints it"
                 );
-                fuel_plan(&dearer(before, &manifest).terms)
+                // Or the file is from before one.
+                let head = ledger.newest_life(manifest.head_id()).await?;
+                let shown =
+                    head.iter().flat_map(|it| [it.manifest.clone(), it.newest_manifest().into()]);
+                let shown = Vec::from_iter(shown);
+                let dearest =
+                    shown.iter().fold(dearer(before, &manifest), |most, it| dearer(most, it));
+                fuel_plan(&priced(&dearest.terms, info.config.min_fee))
             } else {
                 self.amounts.iter().map(|it| amount_in(&unit, it)).collect::<Result<_>>()?
             };

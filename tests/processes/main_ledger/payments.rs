@@ -8,7 +8,7 @@ use headwater_devnet::{Plan, Process, wait_for};
 use headwater_files::{read_json, read_key, write_key, write_manifest};
 use headwater_format::{Address, Asset, Entry, SecretKey};
 use headwater_guard::fuel_plan;
-use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, LedgerClient, Rollback};
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, ConfigChange, Erased, LedgerClient, Rollback};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -185,6 +185,18 @@ async fn an_offline_key_signs_what_it_is_shown_and_each_id_is_paid_once() {
     assert_fails(root, &payer.send("late.json"), "has expired");
     plan.reverse();
     assert_eq!(payer.received().await, plan);
+}
+
+#[tokio::test]
+async fn fuel_is_priced_by_the_ledger_as_it_is_now() {
+    let payer = Payer::with_no_head(100).await;
+    let mut terms = payer.net.plan().manifests[0].terms;
+    terms.dispute_fee *= 2;
+    let change = ConfigChange { min_fee: Some(terms.dispute_fee), ..ConfigChange::default() };
+    payer.net.ledger_admin().unwrap().configure(change).await.unwrap();
+    let fuel = format!("--fuel {} --id fuel --key own.key", payer.net.naming());
+    run(payer.root(), &payer.pay(&fuel));
+    assert_eq!(payer.received().await, Vec::from_iter(fuel_plan(&terms).into_iter().rev()));
 }
 
 #[tokio::test]

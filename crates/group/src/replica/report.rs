@@ -142,7 +142,7 @@ impl Replica {
         // One that peers first show after a close may be of a rival chain, and a tower keeps only one.
         let outlook = self.member.outlook();
         let best =
-            if mutant("give-the-tower-any-certificate") { outlook.best } else { outlook.own };
+            if mutant("give-the-tower-any-certificate") { outlook.best } else { outlook.for_tower };
         let best = best.filter(|_| self.stage.is_leading());
         if let Some(best) = best.filter(|best| Some(best.rank()) > self.reports.at_tower) {
             self.reports.at_tower = Some(best.rank());

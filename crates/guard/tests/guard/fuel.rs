@@ -1,7 +1,8 @@
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Asset, Phase};
 use headwater_guard::{RESERVE_DISPUTES, fuel_plan, reserve_amount};
-use headwater_ledger::{Flood, testkit};
+use headwater_ledger::{Config, Flood, testkit};
+use headwater_mutants::with_mutant;
 
 use crate::world::{WINDOW, World};
 
@@ -267,9 +268,14 @@ fn a_claim_outbids_a_crowd_with_any_entry_but_leaves_an_exit_its_fees() {
     use headwater_guard::Knowledge;
 
     let fee = testkit::terms().dispute_fee;
-    for (fuel, pays) in
-        [(vec![3, 5 * fee], true), (vec![50], true), (vec![fee], false), (vec![2 * fee], false)]
-    {
+    for (fuel, pays) in [
+        (vec![3, 5 * fee], true),
+        (vec![50], true),
+        (vec![fee], false),
+        (vec![2 * fee], false),
+        (vec![fee / 2; 5], true),
+        (vec![fee * 7 / 10; 3], false),
+    ] {
         let mut world = alone_with(&fuel);
         let head = &mut world.heads[0];
         let list = List(vec![Entry::new(7, head.funds(0)); 2]);
@@ -293,4 +299,19 @@ fn a_claim_outbids_a_crowd_with_any_entry_but_leaves_an_exit_its_fees() {
         let on_ledger = world.ledger.head(world.heads[0].script.id).unwrap();
         assert_eq!(on_ledger.lists.is_empty(), pays, "{fuel:?}");
     }
+}
+
+#[test]
+fn the_reserve_is_counted_in_what_a_dispute_costs_on_this_ledger() {
+    let story = || {
+        let mut world = World::funded(&[2]);
+        let min_fee = 20 * testkit::terms().dispute_fee;
+        world.ledger.configure(Config { min_fee, ..Config::default() }).unwrap();
+        assert!(!has_reserve(&world));
+        let fuel = world.heads[0].members[0].fuel.clone();
+        world.grant(&fuel, &[14 * min_fee]);
+        world.run_until(FINALITY_BLOCKS + 2, has_reserve);
+    };
+    story();
+    assert_eq!(with_mutant("reserve-ignores-the-least-fee", story), None);
 }

@@ -77,6 +77,8 @@ pub struct Outlook<'a> {
     pub best: Option<&'a Arc<Certificate>>,
     /// The best, but for those that peers first showed after the close.
     pub own: Option<&'a Arc<Certificate>>,
+    /// That one, unless the firm had left by then.
+    pub for_tower: Option<&'a Arc<Certificate>>,
     pub history: Option<Held>,
     pub tip: Option<Tip>,
     /// This node could send a close to the ledger.
@@ -297,6 +299,7 @@ impl Member {
             certified,
             best: votes.certificates().best(),
             own: votes.certificates().own(life.is_closing()),
+            for_tower: votes.for_tower(life),
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             gets_through: ledger.gets_through(out),

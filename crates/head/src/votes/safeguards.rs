@@ -39,8 +39,19 @@ impl Votes {
         self.tally
             .certificates
             .count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
-        self.tower.on_reply(reply, self.tally.certificates.own(life.is_closing()), out);
+        self.tower.on_reply(reply, self.for_tower(life).cloned().as_ref(), out);
         true
+    }
+
+    /// None once that is of those who have gone on without this firm. A watchtower takes its member to
+    /// have signed what it is given, and would pay their dispute fees.
+    pub fn for_tower(&self, life: &Lifecycle) -> Option<&Arc<Certificate>> {
+        let own = self.tally.certificates.own(life.is_closing())?;
+        let (seat, edition) = (&self.identity.manifest, own.header.edition());
+        let funds = seat.members[self.identity.me].keys.funds;
+        let has_left = edition > seat.edition()
+            && self.identity.known.get().at(edition).member_funded_by(&funds).is_none();
+        (!has_left || mutant("give-a-leavers-tower-later-certificates")).then_some(own)
     }
 
     /// A group keeps no marks, but is bound by those of the lone node that it grew from.
@@ -73,11 +84,11 @@ impl Votes {
     /// A mark goes out as soon as its round is logged, so that both disks sync at the same time. A
     /// step's certificate and mark share one contact.
     pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
-        let certificates = &self.tally.certificates;
+        let (certificates, best) = (&self.tally.certificates, self.for_tower(life).cloned());
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
         let marks = self.tally.signing.marks().chain(self.chosen_mark.take()).filter(|_| may_mark);
-        self.tower.feed(certificates.own(life.is_closing()), marks, ledger.final_number(), out);
+        self.tower.feed(best.as_ref(), marks, ledger.final_number(), out);
     }
 
     /// This member has signed, or may have signed, what its log lacks.

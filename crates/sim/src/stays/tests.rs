@@ -420,6 +420,18 @@ fn a_firm_that_is_left_out_says_so_also_after_a_restart() {
 }
 
 #[test]
+fn a_group_that_is_left_out_says_so_too() {
+    needs("stay-closing-when-left-out", || {
+        let mut story = opened(|it| it.group_percent = 100)?;
+        story.leave_out()?;
+        story.run_blocks(3)?;
+        let status = story.status(LOST)?;
+        assert_eq!((status.condition, status.exit_amount), (Condition::PaidOut, 2 * COIN));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_firm_that_is_left_out_rejects_nothing_that_a_stayer_can_save() {
     needs("reject-when-left-out", || {
         let mut story = opened(|_| {})?;

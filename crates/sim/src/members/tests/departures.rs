@@ -259,6 +259,24 @@ fn the_node_of_a_firm_that_has_left_stops_closing_once_the_head_has_settled() {
 }
 
 #[test]
+fn a_leavers_watchtower_keeps_the_last_certificate_that_its_firm_signed() {
+    needs("give-a-leavers-tower-later-certificates", || {
+        let (mut story, key) = (leaving()?, testkit::key("tower", 0));
+        let manifest = story.world.firms[LEAVER].manifest.clone();
+        fuel(&mut story.world.ledger, &key, &manifest.terms);
+        story.world.firms[LEAVER].tower = Some(tower::Tower::new(&manifest, &key));
+        story.restart(LEAVER);
+        story.reach_step(RETIRED)?;
+        story.pay()?;
+        assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
+        story.settle()?;
+        let kept = story.world.firms[LEAVER].tower.as_ref().and_then(|it| it.memory.certificate());
+        assert!(kept.is_some_and(|it| it.header.turns_to().is_some()));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_firm_that_has_left_does_not_claim_to_have_signed_later_snapshots() {
     needs("count-others-snapshots", || {
         let mut story = leaving()?;
