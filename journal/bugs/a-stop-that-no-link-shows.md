@@ -1,12 +1,18 @@
 # An id that was called `stopped` was paid
 
-**Open.** Seed 611401546 of the wallets' simulator found it, after the last change to the product. We have only read its trace, and have not tried it on real processes.
+**Found by** seed 611401546 of the wallets' simulator.
 
-**What happens.** A thief pays under an id in a book of its own, and has the firm's book adopt that. The firm replaces its keys.
-One wallet lacks the early history, so it doubts the thief's payment and tells the order's caller `stopped`. It writes no link for that, as the id seems to have ended. Another wallet does not count the thief's ending, takes the order as new, and pays it.
+**How it showed.** A thief paid under an id in a book of its own, and had the firm's book adopt that. One wallet doubted that payment and told the caller `stopped`. Another paid the id.
 
-The id is paid only once. But a caller who trusts `stopped` and orders again under a new id pays twice. We have not found out why the two wallets differ on the thief's ending; the simulator's operator may have disowned the adoption between their readings.
+**Cause.** The second wallet lacked the adopted book's history, and so asked for it again at its next start. A lying member answered with a true record of that book from before its first link. The wallet took the book for empty, and closed the gap.
+It held an end only against the records that it had seen in that run. A record counts as saved only once the ledger has confirmed the manifest, so this needs a wallet that has not heard the ledger.
 
-**A likely fix.** A wallet tells `stopped` for an ending that an operator could still disown only once the firm's own book has a link that stops the id.
+No thief is needed. The same lie hides a book of the firm's that has joined, and an id that was paid there is then paid again.
 
-**Test.** `an_id_that_one_wallet_has_called_stopped…` is expected to fail.
+**Fix.** No end of another book is believed that lies before the link that adopts it, or before what the journal has read of either book.
+
+**Wrong guess.** We had thought that the operator had disowned the adoption between the two readings, and that `stopped` needed a link of its own. That would have left the second payment.
+
+**Cost.** While the ledger is not heard, a member that keeps showing the old record holds up that start.
+
+**Test.** `a_liar_does_not_close_the_gap_in_an_adopted_book_by_an_old_record`, with the mutant `wallet-takes-an-end-from-before-an-adoption`, and the seed.

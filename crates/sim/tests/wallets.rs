@@ -174,6 +174,8 @@ fn the_seeds_that_once_failed_keep_every_promise() {
         320_008_169,
         350_099_793,
         370_020_460,
+        611_101_681,
+        611_401_546,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -269,25 +271,4 @@ caught_by_seeds! {
     tells_undated_endings: "wallet-tells-undated-endings" breaks W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
-}
-
-/// The firm's book has failed the id with its head, and a thief has ended it twice in other books.
-#[test]
-#[should_panic(expected = "known issue: an unpaid id is refused for its rivals")]
-fn an_id_that_a_thief_has_ended_unpaid_in_two_books_keeps_its_status() {
-    if let Err(broken) = simulate_wallets(611_101_681).verdict {
-        assert!(broken.promise == Promise::W3 && broken.what.contains("Rivals"), "{broken:?}");
-        panic!("known issue: an unpaid id is refused for its rivals");
-    }
-}
-
-/// One wallet lacks history, and reads a thief's adopted payment as a stop. No link says so, and the other pays.
-#[test]
-#[should_panic(expected = "known issue: an id that was called stopped is paid")]
-fn an_id_that_one_wallet_has_called_stopped_for_a_thiefs_ending_is_paid_by_no_other() {
-    if let Err(broken) = simulate_wallets(611_401_546).verdict {
-        let is_it = broken.promise == Promise::W2 && broken.what.contains("after it was stopped");
-        assert!(is_it, "{broken:?}");
-        panic!("known issue: an id that was called stopped is paid");
-    }
 }

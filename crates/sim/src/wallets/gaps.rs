@@ -189,8 +189,15 @@ impl World {
             links.iter().filter(move |it| is_it(it.2))
         };
         let firsts = linked.map(|it| (it.0, it.1)).chain(own);
-        let mut unlisted =
-            firsts.filter(|it| signers.iter().all(|own| own.address != it.0.account));
+        // Its owner's word shows that a book of this head which has paid is the firm's.
+        let is_proven = |(of, at): &(Scope, (usize, u64))| {
+            let paid = invoice.paid.as_ref().map(|it| (it.head, it.snapshot));
+            (of.head, of.account.owner, paid) == (self.head.id, owner(), Some((of.head, at.1)))
+                && self.head.links_from.is_some_and(|it| it <= at.1)
+                && self.head.record(of.account).book.is_some_and(|it| it != of.account)
+        };
+        let mut unlisted = firsts
+            .filter(|it| signers.iter().all(|own| own.address != it.0.account) && !is_proven(it));
         unlisted.any(|(source, first)| {
             let by_others = adoptions(source).filter(|it| it.0 != source);
             let Some(adopted) = by_others.map(|it| it.1).filter(|it| *it > first).min() else {

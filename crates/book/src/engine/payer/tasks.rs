@@ -141,7 +141,11 @@ impl<R: Rows> Engine<R> {
         let pays = self.reader.standing() == Standing::Current
             || (self.reader.knows_all() && mutant("wallet-calls-a-held-link-pending"));
         let is_taken_up = pays && !self.reader.preparation.has_news;
+        let has_failed_before = self.reader.memory.earlier_settled_ms > 0
+            && self.reader.cache.failure(key)?.is_some()
+            && !mutant("wallet-calls-a-failed-id-pending");
         Ok(!self.reader.may_have_forgotten
+            && !has_failed_before
             && !self.reader.memory.knows_settlement()
             && !self.reader.memory.told_early.contains(&key)
             && self.reader.knows_account_of(self.payer.open[&key].task.order.as_ref())

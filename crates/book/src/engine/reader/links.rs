@@ -39,10 +39,11 @@ impl<R: Rows> Reader<R> {
         let Some(source @ Source::Book(book)) = self.end_question() else { return };
         let mut links: Vec<_> = links.into_iter().map(|it| (it.body.id(), it)).collect();
         let after = self.frame().asked_after;
-        // No end is believed that lies before a record which the wallet has seen.
+        // No end is believed that lies before a snapshot which the wallet knows to be saved.
         let seen =
             self.record_snapshot(book.account).filter(|_| !mutant("wallet-takes-an-old-end"));
         let floor = seen
+            .max(self.last_due_of(source))
             .max(self.settled().filter(|_| !mutant("wallet-ends-on-any-record")))
             .filter(|_| book.head == self.head());
         let end = end.filter(|it| it.snapshot >= after.snapshot.max(floor.unwrap_or(0)));
@@ -95,6 +96,17 @@ impl<R: Rows> Reader<R> {
         self.counts.old_pages += u64::from(end.is_none() && !links.is_empty());
         let frame = self.frame();
         (frame.links, frame.end) = (links.into(), end);
+    }
+
+    /// The snapshot through which a book that is being read beside the wallet's own must be shown. A
+    /// liar could otherwise prove it empty, as of a time before its first link.
+    fn last_due_of(&self, source: Source) -> Option<u64> {
+        let adoptions = self.reading.stack.iter().filter_map(|it| it.adoption);
+        let adopted = adoptions.filter(|it| it.by.head == self.head()).map(|it| it.snapshot);
+        let last = adopted.chain([self.book_snapshot(), self.sources[source].position.snapshot]);
+        last.max().filter(|_| {
+            Some(source) != self.book() && !mutant("wallet-takes-an-end-from-before-an-adoption")
+        })
     }
 
     /// False if no more is there than before.

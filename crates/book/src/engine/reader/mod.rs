@@ -13,6 +13,7 @@ pub(super) mod links;
 pub(super) mod memos;
 mod plain;
 pub(super) mod preparing;
+mod ranks;
 pub(super) mod reading;
 pub(super) mod reports;
 pub(super) mod rivals;

@@ -1,7 +1,7 @@
 //! Which of an id's endings came first.
 //!
-//! Anyone can end any id at an address of their own, at any time. So such an ending counts only from
-//! the link by which one of the firm's books adopted it.
+//! `ranks.rs` has their order. An ending gives way to one that comes before it there, unless that would
+//! hide a payment. What is left may still put it in doubt.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,39 +10,15 @@ use headwater_format::{Address, TransferId};
 use headwater_mutants::mutant;
 
 use super::Reader;
-use crate::memory::{Progress, Spot};
+use crate::memory::Progress;
 use crate::*;
 
 /// The turn of a link that was disowned when it was read.
 pub const DISOWNED_TURN: u64 = u64::MAX;
 
-/// Whether it is in this head, and its snapshot. What waits for a book's first adoptions comes at the
-/// end of theirs: adopted books in their order, and then the book's own links.
-type Moment = (bool, u64, Option<u64>);
-
-/// Stands for the snapshot in which a book's adoptions will be complete, if they never were.
-const NEVER: u64 = u64::MAX;
-/// Bounds the work that a thief could give each request.
-const MAX_WEIGHINGS: usize = 64;
-
 impl<R: Rows> Reader<R> {
     /// Endings are not always read in order. Payments that give way stay among the rivals.
-    ///
-    /// A thief's endings can each come before the next, in a circle. So it goes on until it meets an
-    /// outcome again, which is then also where it ends the next time.
     pub(super) fn first_ending(&self, mut record: Record) -> Record {
-        if mutant("wallet-lets-endings-take-turns") {
-            return self.give_way(record);
-        }
-        let mut met = Vec::new();
-        while !record.rivals.is_empty() && !met.contains(&record) && met.len() < MAX_WEIGHINGS {
-            met.push(record.clone());
-            record = self.give_way(record);
-        }
-        record
-    }
-
-    fn give_way(&self, mut record: Record) -> Record {
         if record.is_confirmed {
             return record;
         }
@@ -52,7 +28,7 @@ impl<R: Rows> Reader<R> {
             return Record { rivals: rest, ..record };
         };
         first.rivals.extend(rest);
-        let mut first = self.give_way(Record { id: record.id.take(), ..first });
+        let mut first = self.first_ending(Record { id: record.id.take(), ..first });
         // What gives way may be all that puts the other in doubt.
         let casts_doubt =
             self.contests(&record, &first) && !mutant("wallet-forgets-a-displaced-memo");
@@ -68,8 +44,9 @@ impl<R: Rows> Reader<R> {
             _ if mutant("wallet-keeps-a-late-ending") => false,
             (true, false) => false,
             (false, true) => true,
-            _ if self.is_surely_before(rival, record) => true,
             _ if self.came_before_doubtful_memo(rival, record) => true,
+            _ if !self.comes_before(rival, record) => false,
+            _ if self.is_surely_before(rival, record) => true,
             _ => {
                 self.came_before_link(rival, record)
                     && (!hides_payment || self.shared_ids(rival, record))
@@ -193,93 +170,12 @@ impl<R: Rows> Reader<R> {
         !payment.is_confirmed && (follows_rival || follows_gap)
     }
 
+    /// Memos have an order of their own among each other, by which they are stored.
     fn came_before_link(&self, rival: &Record, link: &Record) -> bool {
-        // A wallet may stop an id before its adoptions, but not one that has ended in what it adopts.
-        let waits = !link.is_stopped()
-            || (rival.is_older_than(link) && !mutant("wallet-believes-an-early-stop"));
-        match (self.counts_from(rival, !rival.is_stopped()), self.counts_from(link, waits)) {
-            _ if !link.is_link() => false,
-            _ if self.is_surely_before(link, rival)
-                && !mutant("wallet-lets-endings-take-turns") =>
-            {
-                false
-            }
-            _ if mutant("wallet-believes-links-before-an-adoption") => false,
-            _ if mutant("wallet-orders-books-by-adoption") => false,
-            _ if mutant("wallet-dates-strangers-endings") => rival.is_older_than(link),
-            (Some(rivals), Some(links)) => rivals < links,
-            _ => false,
-        }
-    }
-
-    /// When it came to be in a source of the firm's. If it `waits`, that source's adoptions come first.
-    fn counts_from(&self, record: &Record, waits: bool) -> Option<Moment> {
-        let source = self.source_of(record)?;
-        let completion = self.completion_after(source, record.spot).filter(|_| waits);
-        let own = completion.or(record.snapshot).filter(|_| self.is_firms(source));
-        let own =
-            own.map(|snapshot| (record.head.is_none(), snapshot, completion.and(Some(u64::MAX))));
-        // A book that was closed before then has only a thief's endings, which count from its adoption.
-        if own.is_some() && completion != Some(NEVER) {
-            return own;
-        }
-        let (mut seen, mut moments) = (BTreeSet::from([source]), Vec::new());
-        let mut unseen = vec![(source, record.spot.snapshot)];
-        while let Some((next, snapshot)) = unseen.pop() {
-            for (by, intake) in
-                self.sources[next].all_intakes().filter(|it| snapshot <= it.1.through)
-            {
-                let book = Source::Book(by);
-                if self.is_firms(book) {
-                    let waits = matches!(source, Source::Book(_))
-                        && !mutant("wallet-believes-an-early-adoption");
-                    let (own, completion) = (
-                        intake.spot.snapshot,
-                        self.completion_after(book, intake.spot).filter(|_| waits),
-                    );
-                    moments.push((
-                        by.head == self.head(),
-                        completion.unwrap_or(own),
-                        completion.and(Some(own)),
-                    ));
-                } else if seen.insert(book) {
-                    unseen.push((book, intake.spot.snapshot));
-                }
-            }
-        }
-        moments.into_iter().min().or(own)
-    }
-
-    /// The snapshot in which the book's adoptions were complete, if that was after this link. Its own
-    /// memos, or a book that has them, go last, and
-    /// no wallet pays or cancels before that, so such a link counts only from then.
-    pub(super) fn completion_after(&self, source: Source, link: Spot) -> Option<u64> {
-        let Source::Book(book) = source else { return None };
-        let Progress { whole, gone_until_ms, .. } = &self.sources[source];
-        // A book with a gap may have adopted them there.
-        let may_have_memos = |(it, progress): &(Source, &Progress)| match it {
-            Source::Book(other) => other.head == book.head && progress.gone_until_ms.is_some(),
-            _ => *it == Source::Memos(book),
-        };
-        let ends = Vec::from_iter(self.sources.iter().filter(may_have_memos).map(|it| it.0));
-        let is_it = |adopted: Source| {
-            adopted != source
-                && (self.is_firms(adopted) || !mutant("wallet-misses-a-completion"))
-                && ends
-                    .iter()
-                    .any(|end| self.sources.is_reached(*end, |it, _| it == adopted, |_| true))
-        };
-        let intakes = self
-            .sources
-            .iter()
-            .filter(|it| it.1.intakes.contains_key(&book) && is_it(it.0))
-            .flat_map(|(_, it)| it.all_intakes().filter(|it| it.0 == book).map(|it| it.1));
-        let is_before_gaps = whole.is_none_or(|(last, _)| link.snapshot <= last.snapshot);
-        match intakes.map(|it| it.spot).min() {
-            Some(spot) => (is_before_gaps && link < spot).then_some(spot.snapshot),
-            None if mutant("wallet-believes-an-unfinished-book") => None,
-            None => gone_until_ms.is_none().then_some(NEVER),
-        }
+        link.is_link()
+            && self.comes_before(rival, link)
+            && !mutant("wallet-believes-links-before-an-adoption")
+            && !mutant("wallet-orders-books-by-adoption")
     }
 
     /// A thief may have made the book's first adoptions, and left an account out. A wallet that does not
@@ -365,10 +261,21 @@ impl<R: Rows> Reader<R> {
         let Some(of) = source.scope() else { return false };
         match source {
             _ if self.sources[source].is_listed || Some(source) == self.book() => true,
-            Source::Book(_) if of.head == self.head() => self.owns(of.account),
+            Source::Book(_) if of.head == self.head() => {
+                self.owns(of.account) || self.was_closed_by_firm(of.account)
+            }
             Source::Book(_) => self.lists(of.account),
             _ => self.lists(of.account) || self.was_swept_here(of),
         }
+    }
+
+    /// Anyone can name the firm's owner in an address, but only that owner can close its book. So a
+    /// wallet that does not list such a book ranks its endings as one that does.
+    fn was_closed_by_firm(&self, book: Address) -> bool {
+        let is_closed = self.record(book).and_then(|it| it.book).is_some_and(|it| it != book);
+        is_closed
+            && self.listed().filter_map(Source::scope).any(|it| it.account.owner == book.owner)
+            && !mutant("wallet-knows-only-the-books-that-it-lists")
     }
 
     pub(super) fn lists(&self, account: Address) -> bool {
@@ -391,7 +298,7 @@ impl<R: Rows> Reader<R> {
         seen.into_iter().any(|it| self.lists(it))
     }
 
-    fn source_of(&self, record: &Record) -> Option<Source> {
+    pub(super) fn source_of(&self, record: &Record) -> Option<Source> {
         self.sources.at(record.spot).map(|it| it.0)
     }
 

@@ -74,12 +74,12 @@ fn an_ending_stands_against_a_payment_in_a_book_that_never_adopted_anything() {
 
 #[test]
 fn an_old_payment_stands_against_a_thiefs_early_stop_or_adoption_at_a_command() {
-    for rule in ["wallet-believes-an-early-stop", "wallet-believes-an-early-adoption"] {
+    for rule in ["wallet-believes-links-before-an-adoption", "wallet-believes-an-early-adoption"] {
         let story = |seed| {
             let (mut world, rent) = (World::scripted(seed, false)?, IdHash::of("rent"));
             world.pay_as_before("rent", SIDE)?;
             world.upgrade()?;
-            if rule.ends_with("adoption") {
+            if rule.ends_with("early-adoption") {
                 world.link_as_stranger("planter", Note::Paid(rent))?;
                 world.adopt_as_thief(MAIN, "planter")?;
             } else {
@@ -172,7 +172,7 @@ fn an_ending_stays_the_same_if_a_thief_has_paid_it_in_an_unfinished_book_and_in_
         Ok(first)
     };
     let is_of_last_head = |reply: &Reply| reply.as_ref().is_ok_and(|it| it.head.is_some());
-    assert_needs("wallet-lets-endings-take-turns", Promise::W2, story, is_of_last_head);
+    assert_always(story, is_of_last_head);
 }
 
 #[test]

@@ -178,7 +178,7 @@ fn a_copy_in_a_joined_book_does_not_read_saved() {
     assert_needs("wallet-believes-a-copy-in-another-book", Promise::W2, story, has_rivals);
 }
 
-/// Only the book tells the wallet of the side account, which a thief's book could be as well.
+/// Only the book tells the wallet of the side account. Its record shows that the firm has closed it.
 #[test]
 fn no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_later() {
     let story = |seed, role| {
@@ -198,7 +198,7 @@ fn no_cancellation_is_told_beside_an_older_payment_in_a_book_that_was_joined_lat
     };
     for role in [Role::Command, Role::Service] {
         let story = |seed| story(seed, role);
-        assert_needs("wallet-hides-an-older-payment", Promise::W2, story, has_rivals);
+        assert_needs("wallet-knows-only-the-books-that-it-lists", Promise::W3, story, is_saved);
     }
 }
 
@@ -219,8 +219,14 @@ fn nor_is_a_thiefs_payment_told_as_the_ids_own_there() {
             world.wait(2)?;
             world.look(1, "rent")
         };
-        let names_all = |reply: &Reply| matches!(reply, Err(Refusal::Rivals { payments }) if payments.len() == 1 + usize::from(is_paid));
-        assert_needs("wallet-hides-an-older-ending", Promise::W2, story, names_all);
+        let names_it =
+            |it: &Reply| matches!(it, Err(Refusal::Rivals { payments }) if payments.len() == 1);
+        let names_other =
+            |it: &Reply| is_saved(it) && it.as_ref().is_ok_and(|it| it.other_payments.len() == 1);
+        match is_paid {
+            true => assert_always(story, names_other),
+            false => assert_always(story, names_it),
+        }
     }
 }
 
@@ -286,16 +292,16 @@ fn an_ending_stays_when_a_thief_joins_as_an_owner_would() {
     }
 }
 
-/// The firm has paid `rent` under another owner key, and a thief has cancelled it in the book that
+/// The firm has paid `rent` under another owner key, and a thief has ended it in the book that
 /// this account then joins. The second wallet's file lacks the account.
-fn after_a_true_join(seed: u64, role: Role, is_former: bool) -> Verdict<Reply> {
+fn after_a_true_join(seed: u64, role: Role, is_former: bool, thiefs: Note) -> Verdict<Reply> {
     let mut world = World::scripted(seed, true)?;
     let (book, old) = (world.address(MAIN), outsider("planter"));
     world.invoice("rent", 5);
     world.begin_planting_as_a_wallet()?;
     world.link_as_planter(Note::Paid(IdHash::of("rent")))?;
     world.feign_adoptions(book)?;
-    world.link_as_thief(book, Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
+    world.link_as_thief(book, thiefs)?;
     world.join_as_planter(book)?;
     let of = Scope { head: world.head.id, account: old };
     world.link_as_thief(book, Note::Book { of, last: None })?;
@@ -304,16 +310,27 @@ fn after_a_true_join(seed: u64, role: Role, is_former: bool) -> Verdict<Reply> {
     world.start(1, role, vec![account(MAIN)]);
     world.wait(2)?;
     let reply = world.resend_unchecked(1, "rent");
-    require!(W2, reply.is_err(), "rent is paid, and reads {reply:?}");
+    let has_no_status = matches!(reply, Err(Refusal::Rivals { .. }));
+    require!(W2, has_no_status, "rent is paid, and reads {reply:?}");
     Ok(reply)
 }
 
 #[test]
 fn another_owners_payment_counts_at_a_command_and_if_the_book_calls_its_address_a_former_one() {
-    let story = |seed| after_a_true_join(seed, Role::Command, false);
-    assert_needs("wallet-takes-a-command-for-a-service", Promise::W2, story, has_rivals);
-    let story = |seed| after_a_true_join(seed, Role::Service, true);
-    assert_needs("wallet-takes-a-former-for-a-stranger", Promise::W2, story, has_rivals);
+    let rent = IdHash::of("rent");
+    let (cancels, pays) = (Note::Unpaid(rent, Unpaid::Cancelled), Note::Paid(rent));
+    for (rule, role, thiefs) in [
+        ("wallet-takes-a-command-for-a-service", Role::Command, cancels),
+        ("wallet-hides-an-older-payment", Role::Command, cancels),
+        ("wallet-hides-an-older-ending", Role::Command, pays),
+        ("wallet-takes-a-former-for-a-stranger", Role::Service, cancels),
+    ] {
+        let story = |seed| after_a_true_join(seed, role, role == Role::Service, thiefs);
+        let count = 1 + usize::from(thiefs == pays);
+        let names_all =
+            |it: &Reply| matches!(it, Err(Refusal::Rivals { payments }) if payments.len() == count);
+        assert_needs(rule, Promise::W2, story, names_all);
+    }
 }
 
 #[test]
@@ -429,4 +446,28 @@ fn a_book_that_has_grown_since_a_thief_adopted_it_is_adopted_again() {
     };
     let is_known = |it: &Reply| matches!(it, Err(Refusal::Conflict(_)));
     assert_needs("wallet-rests-on-an-early-adoption", Promise::W1, story, is_known);
+}
+
+/// Each start asks for its gaps again. The side account's book was empty once, which a liar can prove.
+#[test]
+fn a_liar_does_not_close_the_gap_in_an_adopted_book_by_an_old_record() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..20).try_for_each(|_| world.run_round(&[]).map(drop))?;
+        world.invoice("rent", 5);
+        world.start(0, Role::Service, vec![account(SIDE)]);
+        assert!(is_saved(&world.pay(0, "rent", SIDE)?));
+        world.lose_history();
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.serve(0)?;
+        world.wallets[0].engine = None;
+        for is_lied_to in [false, true, true, true, false] {
+            world.wallets[1].is_lied_to = is_lied_to;
+            world.start(1, Role::Service, vec![account(MAIN)]);
+            world.wait(2)?;
+        }
+        world.pay(1, "rent", MAIN)
+    };
+    let is_refused = |it: &Reply| matches!(it, Err(Refusal::HistoryGone { .. }));
+    assert_needs("wallet-takes-an-end-from-before-an-adoption", Promise::W1, story, is_refused);
 }

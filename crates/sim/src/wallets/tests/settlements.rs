@@ -147,3 +147,28 @@ fn an_order_that_is_taken_before_the_wallet_hears_of_the_settlement_fails_also_a
     let rule = "wallet-fails-only-what-the-settlement-has-overtaken";
     assert_needs(rule, Promise::W3, story, has_ended(Unpaid::Settled));
 }
+
+#[test]
+fn an_id_that_has_failed_is_not_pending_until_the_next_head_links_that() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.wallets.truncate(1);
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        world.wait(1)?;
+        world.settle();
+        world.wait(1)?;
+        assert!(has_ended(Unpaid::Settled)(&world.pay(0, "rent", MAIN)?));
+        world.go_to_next_head()?;
+        world.start(0, Role::Service, world.signers.clone());
+        for _ in 0..200 {
+            let reply = world.look(0, "rent")?;
+            let is_pending = reply.is_ok_and(|it| matches!(it.state, State::Pending(_)));
+            require!(W2, !is_pending, "rent had failed, and is pending");
+            world.run_us(SECOND_US / 100)?;
+        }
+        world.look(0, "rent")
+    };
+    let rule = "wallet-calls-a-failed-id-pending";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Settled));
+}
