@@ -135,6 +135,8 @@ pub struct Setup {
     pub(crate) signers: BTreeMap<String, Signer>,
     /// The accounts that are `new`, and those that have a `feed_from` with its snapshot.
     pub(crate) new_accounts: BTreeSet<String>,
+    /// Those with an `owner`, and no `address`.
+    pub(crate) unnamed_accounts: Vec<String>,
     pub(crate) feed_starts: BTreeMap<String, u64>,
     pub(crate) remotes: Remotes,
 }
@@ -186,7 +188,10 @@ impl Setup {
         );
         let (journal, named_payees) = (folder.join(file.journal), file.named_payees);
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        let is_needed = file.accounts.values().any(|it| it.owner.is_some() && it.address.is_none());
+        let unnamed =
+            file.accounts.iter().filter(|it| it.1.owner.is_some() && it.1.address.is_none());
+        let unnamed_accounts = Vec::from_iter(unnamed.map(|it| it.0.clone()));
+        let is_needed = !unnamed_accounts.is_empty();
         let remembered = if is_needed { keys::remembered(&journal)? } else { BTreeMap::new() };
         let (mut new_accounts, mut feed_starts) = (BTreeSet::new(), BTreeMap::new());
         for (name, account) in file.accounts {
@@ -227,6 +232,7 @@ impl Setup {
             verifier,
             signers,
             new_accounts,
+            unnamed_accounts,
             feed_starts,
             remotes,
         })
@@ -237,6 +243,7 @@ impl Setup {
         Server::check(&self.api).context("`api`")?;
         Journal::check_exists(&self.journal)?;
         self.require_binding()?;
+        self.require_known_addresses().await?;
         self.require_finished_move().await
     }
 

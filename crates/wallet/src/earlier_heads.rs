@@ -48,6 +48,10 @@ impl EarlierHeads {
         Ok(read.context("restore this file, or make the journal again")?.unwrap_or_default())
     }
 
+    pub(crate) fn is_in(journal: &Path) -> Result<bool> {
+        crate::journal::exists(&journal.join(FILE))
+    }
+
     pub(crate) fn write(&self, journal: &Path) -> Result<()> {
         doubled::write(&journal.join(FILE), self)
     }

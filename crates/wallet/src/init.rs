@@ -14,7 +14,6 @@ use headwater_format::{HeadId, PublicKey};
 use tokio::time::timeout;
 
 use crate::earlier_heads::EarlierHeads;
-use crate::questions::api_error;
 use crate::{Journal, Node, Setup, learnt};
 
 pub(crate) const BOOK_PATIENCE: Duration = Duration::from_secs(10);
@@ -39,53 +38,64 @@ pub enum Made {
 
 /// How a wallet service has begun a book.
 enum BookStart {
-    InThisHead,
-    /// It has adopted the ids of these earlier heads, or its first links are gone.
-    MayFollow(BTreeSet<HeadId>),
+    /// It has adopted the ids of these earlier heads, and has the dates of these ended ones.
+    After { heads: BTreeSet<HeadId>, ended: BTreeSet<HeadId> },
+    /// Its first links are gone, so every id from before this time is in doubt.
+    Gone { until_ms: u64 },
 }
 
 impl Setup {
     pub async fn init(&self, past: Past) -> Result<Made> {
         self.discard_unbound_journal()?;
         if Journal::is_in(&self.journal)? {
-            return self.repeat_init(past).map(|()| Made::Before);
+            self.repeat_init(past)?;
+            return self.require_known_addresses().await.map(|()| Made::Before);
         }
         Journal::check_is_free(&self.journal)?;
-        let (mut earlier, mut ended_head) = (None, None);
-        match past {
-            Past::Unsaid => {
-                if let BookStart::MayFollow(heads) = self.require_book().await? {
-                    self.require_no_revived_key(&heads).await?;
-                    earlier = Some(EarlierHeads::of_accounts(self.addresses().into_values()));
-                }
+        let mut ended_head = None;
+        let start = match past {
+            Past::Unsaid => Ok(Some(self.require_book().await?)),
+            Past::Nowhere => {
+                self.require_no_trace_of_a_head()?;
+                self.book_start_soon().await
             }
-            Past::Nowhere => {}
             Past::InEndedHead(head, old_owner) => {
                 ended_head = Some(Box::pin(self.end_of(head, old_owner)).await?);
-                let start = timeout(BOOK_PATIENCE, Box::pin(self.book_start())).await;
-                if !matches!(start, Ok(Ok(Some(_)))) {
+                let start = self.book_start_soon().await;
+                if !matches!(start, Ok(Some(_))) {
                     self.require_fresh_accounts().await?;
                 }
+                start
             }
-        }
-        let is_first = !matches!(past, Past::Unsaid) && self.is_first_in_head().await;
+        };
+        // Once a book has begun, it says what came before it, whatever the options do.
+        let earlier = match &start {
+            Ok(Some(start)) => self.earlier_heads_by(start).await?,
+            _ => None,
+        };
         Journal::create(&self.journal, self.head, |folder, cache| {
             repeats::note(folder, past, self.addresses().into_values())?;
             adoption::mark_as_unbound(folder, ended_head.is_some())?;
             earlier.iter().try_for_each(|it| it.write(folder))?;
             cache.begin(self.head)?;
-            if let Some((ended, time_ms)) = ended_head {
-                cache.list_ended_head(ended, time_ms)?;
-            }
             learnt::save(folder, &self.verifier.learnt())
         })?;
-        if is_first {
+        if matches!(start, Ok(None)) {
             Journal::seal_as_whole(&self.journal, self.head)?;
         }
-        if ended_head.is_some() {
-            self.bind_or_discard().await?;
+        if let Some(ended) = ended_head {
+            self.bind_or_discard(ended).await?;
         }
         Ok(Made::Now)
+    }
+
+    async fn earlier_heads_by(&self, start: &BookStart) -> Result<Option<EarlierHeads>> {
+        match start {
+            BookStart::After { heads, .. } if heads.is_empty() => return Ok(None),
+            BookStart::After { heads, .. } => self.require_no_revived_key(heads).await?,
+            BookStart::Gone { .. } => {}
+        }
+        Ok(Some(EarlierHeads::of_accounts(self.addresses().into_values())))
     }
 
     /// Only a book that a service has begun shows that somebody has said what came before it.
@@ -102,46 +112,40 @@ impl Setup {
         ))
     }
 
-    /// False also if no member shows that.
-    async fn is_first_in_head(&self) -> bool {
-        matches!(timeout(BOOK_PATIENCE, self.book_start()).await, Ok(Ok(None)))
+    async fn book_start_soon(&self) -> Result<Option<BookStart>> {
+        timeout(BOOK_PATIENCE, Box::pin(self.book_start())).await?
     }
 
     /// None if no service has begun one.
     async fn book_start(&self) -> Result<Option<BookStart>> {
         let ((members, _senders), verifier) = (self.members(), &self.verifier);
         for account in self.addresses().into_values() {
-            let ask = |it: Node| async move {
-                let Some(book) = verifier.record(&it.client, account).await?.record.book else {
-                    return Ok(None);
-                };
-                let links = verifier.links_after(&it.client, book, <_>::default()).await?.links;
-                let noted =
-                    links.iter().filter_map(|it| it.body.link()).filter(|it| !it.note.is_empty());
-                let mut notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
-                notes.retain(|it| it.and_then(Fact::in_note).is_none());
-                let heads = notes.iter().flatten().filter_map(|note| match note {
-                    Note::Book { of, .. } if of.is_of_ended_head(self.head) => None,
-                    Note::Book { of, .. } | Note::Memos { of, .. } => Some(of.head),
-                    _ => None,
-                });
-                let earlier = BTreeSet::from_iter(heads.filter(|it| *it != self.head));
-                Ok(match notes.first() {
-                    None | Some(Some(Note::Nonce(_))) => None,
-                    _ if !earlier.is_empty() => Some(BookStart::MayFollow(earlier)),
-                    _ => Some(BookStart::InThisHead),
-                })
-            };
-            let start = match members.ask(ask).await {
-                // Every id from before that is then in doubt.
-                Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => {
-                    Some(BookStart::MayFollow(BTreeSet::new()))
-                }
-                answer => answer?,
-            };
-            if start.is_some() {
-                return Ok(start);
+            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            let Some(book) = members.ask(ask).await?.record.book else { continue };
+            let page = members.page_of_book(book, <_>::default()).await?;
+            if let Some(until_ms) = page.gone_until_ms {
+                return Ok(Some(BookStart::Gone { until_ms }));
             }
+            let links = page.links.iter().filter_map(|it| it.body.link());
+            let noted = links.filter(|it| !it.note.is_empty());
+            let mut notes = Vec::from_iter(noted.map(|it| Note::read(&it.note)));
+            notes.retain(|it| it.and_then(Fact::in_note).is_none());
+            if matches!(notes.first(), None | Some(Some(Note::Nonce(_)))) {
+                continue;
+            }
+            let (mut heads, mut ended) = (BTreeSet::new(), BTreeSet::new());
+            for note in notes.into_iter().flatten() {
+                match note {
+                    Note::Book { of, .. } if of.is_of_ended_head(self.head) => {
+                        ended.insert(of.head);
+                    }
+                    Note::Book { of, .. } | Note::Memos { of, .. } if of.head != self.head => {
+                        heads.insert(of.head);
+                    }
+                    _ => {}
+                }
+            }
+            return Ok(Some(BookStart::After { heads, ended }));
         }
         Ok(None)
     }

@@ -1,12 +1,12 @@
 //! An account keeps its address when its key is changed, so a wallet remembers the one, and reads
 //! the other again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use headwater_book::Bar;
+use anyhow::{Context, Result, bail, ensure};
+use headwater_book::{Bar, Signer};
 use headwater_files::Found;
 use headwater_format::Address;
 use headwater_http::retry::Retry;
@@ -14,8 +14,9 @@ use tokio::time::timeout;
 use tracing::info;
 
 use crate::config::read_key_of;
-use crate::doubled;
+use crate::init::BOOK_PATIENCE;
 use crate::state::ServiceState;
+use crate::{Node, Setup, doubled};
 
 const FILE: &str = "accounts";
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -24,7 +25,7 @@ fn read(journal: &Path) -> Result<Found<BTreeMap<String, Address>>> {
     Found::of(doubled::read(&journal.join(FILE)))
 }
 
-/// Each account's address at the last start, by name. Empty if no wallet has started here.
+/// Every address that an account has had here, by its table's name. Empty if no wallet has started here.
 pub fn remembered(journal: &Path) -> Result<BTreeMap<String, Address>> {
     match read(journal)? {
         Found::Is(addresses) => Ok(addresses),
@@ -47,10 +48,55 @@ pub fn remember(
     addresses: &BTreeMap<String, Address>,
     damage: &mut Vec<String>,
 ) -> Result<()> {
-    if let Found::Damaged(why) = read(journal)? {
-        damage.push(format!("its list of addresses was bad, and was not needed ({why:#})"));
+    let mut all = match read(journal)? {
+        Found::Is(known) => known,
+        Found::Missing => BTreeMap::new(),
+        Found::Damaged(why) => {
+            damage.push(format!("its list of addresses was bad, and was not needed ({why:#})"));
+            BTreeMap::new()
+        }
+    };
+    for (name, address) in addresses {
+        // One that has lost its name to another goes by its own text.
+        if let Some(old) = all.insert(name.clone(), *address).filter(|it| it != address) {
+            all.insert(old.to_string(), old);
+        }
     }
-    doubled::write(&journal.join(FILE), addresses)
+    doubled::write(&journal.join(FILE), &all)
+}
+
+impl Setup {
+    /// A table with a new name gets its address from its key. That must not be the later key of an
+    /// address which the journal has known, as after a change of key and then of name.
+    pub(crate) async fn require_known_addresses(&self) -> Result<()> {
+        if self.unnamed_accounts.is_empty() {
+            return Ok(());
+        }
+        let known = BTreeSet::from_iter(remembered(&self.journal)?.into_values());
+        let (listed, (members, _senders)) = (self.listed(), self.members());
+        for name in &self.unnamed_accounts {
+            let Signer { address: made, key, .. } = &self.signers[name];
+            let may_be_meant = |it: &&Address| {
+                it.owner == made.owner && !listed.contains(it) && !known.contains(made)
+            };
+            for &old in known.iter().filter(may_be_meant) {
+                let ask = |it: Node| async move { self.verifier.record(&it.client, old).await };
+                let asked = timeout(BOOK_PATIENCE, members.ask(ask)).await;
+                let record = asked.ok().and_then(Result::ok).with_context(|| {
+                    format!(
+                        "no member shows whether `accounts.{name}` is {old} with another key: give \
+                         it its `address`, which for a new account is {made}"
+                    )
+                })?;
+                ensure!(
+                    record.record.key != Some(key.public()),
+                    "`accounts.{name}` has the key of {old}, which this journal has had under \
+                     another name: give it that `address`"
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Takes up the key that `config` names for an account, once the head has it too. Ends when the core does.

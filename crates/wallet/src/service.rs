@@ -40,6 +40,7 @@ impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let (by_name, listed) = (setup.addresses(), setup.listed());
         setup.require_finished_move().await?;
+        setup.require_known_addresses().await?;
         let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
         setup.require_binding()?;
         let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
@@ -53,6 +54,7 @@ impl Service {
             verifier,
             mut signers,
             new_accounts,
+            unnamed_accounts: _,
             feed_starts,
             remotes,
         } = setup;

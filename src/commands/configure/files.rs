@@ -98,7 +98,8 @@ impl Folders {
         self.paths.iter().try_for_each(|it| File::copy(source, it.join(name), readers)?.write())
     }
 
-    fn source_of(&self, name: &str) -> PathBuf {
+    /// A copy that is there, or else where the first is to be.
+    pub fn source_of(&self, name: &str) -> PathBuf {
         let mut copies = self.paths.iter().map(|path| path.join(name));
         copies.find(|copy| copy.exists()).unwrap_or_else(|| self.paths[0].join(name))
     }

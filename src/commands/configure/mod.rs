@@ -154,6 +154,8 @@ impl Site {
         };
         let tower_folder = find(&[tower::FOLDER][..tower.places.len()], tower::SETTINGS)?;
         let wallet_folders = find(&wallets::FOLDERS[..wallets.places.len()], wallets::SETTINGS)?;
+        let with_accounts = |it| wallets::accounts(self, &it).map(|accounts| (it, accounts));
+        let wallet_folders = wallet_folders.map(with_accounts).transpose()?;
         let tower_table = self.args.tower.as_ref().map(|_| tower::table(&tower));
         let [node_files, tower_files, wallet_files] = [
             self.nodes.files(self, tower_table.as_deref())?,
@@ -173,7 +175,8 @@ impl Site {
         }
         if let Some(folders) = wallet_folders {
             written.accounts = wallets::write(self, &wallets, &folders, &wallet_files)?;
-            written.wallets = folders.paths().iter().map(|it| it.join(wallets::SETTINGS)).collect();
+            written.wallets =
+                folders.0.paths().iter().map(|it| it.join(wallets::SETTINGS)).collect();
         }
         node_files.iter().try_for_each(File::write)?;
         written.nodes = node_files.into_iter().map(|file| file.path).collect();

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use headwater_files::{Readers, read_key, write_key};
+use anyhow::{Context, Result, ensure};
+use headwater_files::{
+    Readers, create_folder, pretty_json, read_json, read_key, replace, write_key,
+};
 use headwater_format::{Address, HeadAddress, SecretKey};
 
 use super::files::{File, Folders, fill, keep_token, nodes_token, quoted};
@@ -25,12 +27,44 @@ fn key_file(account: &str) -> String {
     format!("accounts/{account}.key")
 }
 
-pub fn files(site: &Site, wallets: &Servers, folders: &Folders) -> Result<Vec<File>> {
-    let (api, owner) = (&site.nodes.api, site.funds_key());
+/// The key may be replaced, and then no longer shows the address.
+fn address_file(account: &str) -> String {
+    format!("accounts/{account}.address")
+}
+
+pub struct Account {
+    name: String,
+    /// None if an earlier run has written it.
+    new_key: Option<SecretKey>,
+    /// None if a release that kept no address has.
+    address: Option<Address>,
+}
+
+/// It writes nothing.
+pub fn accounts(site: &Site, folders: &Folders) -> Result<Vec<Account>> {
     let account = |name: &String| {
-        format!("[accounts.{name}]\nkey = \"{}\"\nowner = \"{owner}\"", key_file(name))
+        let new_key = (!folders.source_of(&key_file(name)).exists()).then(SecretKey::generate);
+        let file = folders.source_of(&address_file(name));
+        let address = match &new_key {
+            Some(key) => Some(Address::new(site.funds_key(), Some(key.public()))),
+            None => file.exists().then(|| read_json(&file)).transpose()?,
+        };
+        Ok(Account { name: name.clone(), new_key, address })
     };
-    let accounts = Vec::from_iter(site.args.account.iter().map(account)).join("\n\n");
+    site.args.account.iter().map(account).collect()
+}
+
+pub fn files(
+    site: &Site,
+    wallets: &Servers,
+    (folders, accounts): &(Folders, Vec<Account>),
+) -> Result<Vec<File>> {
+    let (api, owner) = (&site.nodes.api, site.funds_key());
+    let account = |Account { name, address, .. }: &Account| {
+        let address = address.map(|it| format!("\naddress = \"{it}\"")).unwrap_or_default();
+        format!("[accounts.{name}]\nkey = \"{}\"\nowner = \"{owner}\"{address}", key_file(name))
+    };
+    let accounts = Vec::from_iter(accounts.iter().map(account)).join("\n\n");
     let tls = wallets.tls_line(r#"tls = { certificate = "wallet.pem", key = "wallet-tls.key" }"#);
     let (urls, mut files) = (wallets.urls(), Vec::new());
     for (at, folder) in folders.paths().iter().enumerate() {
@@ -62,14 +96,23 @@ pub fn files(site: &Site, wallets: &Servers, folders: &Folders) -> Result<Vec<Fi
 pub fn write(
     site: &Site,
     wallets: &Servers,
-    folders: &Folders,
+    (folders, accounts): &(Folders, Vec<Account>),
     files: &[File],
 ) -> Result<BTreeMap<String, HeadAddress>> {
     folders.create()?;
     let mut addresses = BTreeMap::new();
-    for name in &site.args.account {
-        let key = folders.share(&key_file(name), |it| write_key(it, &SecretKey::generate()))?;
-        let address = Address::new(site.funds_key(), Some(read_key(&key)?.public()));
+    for Account { name, new_key, address } in accounts {
+        let (key, file) = (key_file(name), address_file(name));
+        let key = folders.share(&key, |path| {
+            create_folder(path.parent().context("it is in no folder")?, Readers::OwnerOnly)?;
+            replace(&folders.source_of(&file), pretty_json(address), Readers::Anyone)?;
+            write_key(path, new_key.as_ref().context("its key has gone meanwhile")?)
+        })?;
+        if address.is_some() {
+            folders.spread(&folders.source_of(&file), &file, Readers::Anyone)?;
+        }
+        let first_key = read_key(&key)?.public();
+        let address = address.unwrap_or(Address::new(site.funds_key(), Some(first_key)));
         addresses.insert(name.clone(), address.named(site.manifest.head_id()));
     }
     let partners = (wallets.places.len() > 1).then_some("partner.token");

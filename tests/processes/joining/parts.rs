@@ -115,6 +115,25 @@ fn a_rerun_finishes_the_work_and_replaces_nothing() {
 }
 
 #[test]
+fn an_account_keeps_its_address_with_a_new_key_and_no_journal() {
+    let (_held, folder, configure) = ready("node.example:7401");
+    let full = format!("{configure} {PARTS}");
+    let first = run(&folder, &full);
+    let address = || {
+        let wallet = headwater_wallet::Setup::load(&folder.join("wallet/wallet.toml"));
+        wallet.unwrap().addresses()["desk"]
+    };
+    let before = address();
+    run(&folder, "keygen new.key");
+    for wallet in ["wallet", "standby"] {
+        fs::copy(folder.join("new.key"), folder.join(wallet).join("accounts/desk.key")).unwrap();
+    }
+    assert_eq!(address(), before);
+    fs::remove_file(folder.join("wallet/wallet.toml")).unwrap();
+    assert_eq!((run(&folder, &full), address()), (first, before));
+}
+
+#[test]
 fn parts_that_could_not_reach_each_other_are_refused() {
     let (_held, folder, configure) = ready("a.example:7401,b.example:7401,c.example:7401");
     let before = files_in(&folder);

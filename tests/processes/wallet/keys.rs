@@ -74,6 +74,28 @@ async fn a_running_wallet_takes_up_a_new_key_and_keeps_its_address_ids_and_feed(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_account_with_a_new_key_gets_no_other_address_by_a_new_name_or_a_start_without_it() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (without, owner) = (firm.config.clone(), firm.account.owner);
+    let shop = headwater_format::Address::new(owner, Some(firm.new_key("shop")));
+    firm.config["accounts"]["shop"] = json!({ "key": "../shop.key", "owner": owner });
+    let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.as_owner(&format!("{shop} --new-key {}", firm.new_key("new"))).unwrap();
+    let with = |name: &str| {
+        let mut config = without.clone();
+        config["accounts"][name] = json!({ "key": "../new.key", "owner": owner });
+        config
+    };
+    firm.restart_with(&without).await;
+    firm.restart_with(&with("shop")).await;
+    assert_eq!(firm.status_when(|_| true).await["accounts"]["shop"]["address"], json!(shop));
+    std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&with("store")).unwrap())
+        .unwrap();
+    block_in_place(|| assert_fails(&firm.home, "wallet serve --check", &shop.to_string()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_key_with_a_new_journal_pays_nothing_again_and_loses_no_post() {
     let mut firm = Firm::prepare(FUNDS).await;
     let shop = Shop::of(&mut firm).await;

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm, Service, dead_url, init, persist};
 use super::heads::{NEXT, firm_of_two_heads, is_sent_on, run_past_stalls, send_dated, settle};
+use super::liar::{Liar, Lie};
 use super::sub_accounts::{assert_is_refused, customer, remove_token, with_copied_list};
 use crate::support::*;
 
@@ -167,6 +168,9 @@ async fn an_init_that_has_not_dated_the_book_leaves_no_journal_that_starts() {
     let unheard = firm.home_with("unheard", &unheard);
     assert_fails(&unheard, &firm.init_after(), "wait until a member answers");
     assert_fails(&unheard, "wallet serve --check", "there is no journal");
+    for home in [&home, &unheard] {
+        assert_fails(home, "wallet init --first", "follows an earlier head");
+    }
 
     absent.start().unwrap();
     firm.net
@@ -175,6 +179,30 @@ async fn an_init_that_has_not_dated_the_book_leaves_no_journal_that_starts() {
     run_past_stalls(&home, &firm.init_after()).unwrap();
     run(&home, "wallet serve --check");
     pay_by_hand(&firm, (firm.account, "desk.key"), "").unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_same_init_for_a_lost_journal_gives_the_book_no_second_date() {
+    let (firm, mut config, _) = firm_of_two_heads().await;
+    firm.close(0).await;
+    let wallet = firm.serve_next(&config).await;
+    pay_anew(&wallet, "first").await;
+    let client = firm.net.client(NEXT).unwrap();
+    firm.net.pay(NEXT, Output::new(1, firm.account)).await.unwrap();
+    let first_kept = persist(|| client.status()).await.member.saved;
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    let made = Some(Time::now());
+    assert_eq!(send_dated(&wallet, "kept", made).await["status"], "saved");
+    wallet.process.stop().await.unwrap();
+
+    let liar = Liar::before(client).await;
+    liar.tell(Lie::Pruned(first_kept));
+    (config["members"][0]["url"], config["members"][0]["own"]) = (json!(liar.url), json!(true));
+    let init = |home: &std::path::Path| {
+        tokio::task::block_in_place(|| run_past_stalls(home, &firm.init_after())).unwrap();
+    };
+    let again = firm.serve("again", &config, init).await;
+    assert_eq!(send_dated(&again, "kept", made).await["status"], "saved");
 }
 
 #[tokio::test]

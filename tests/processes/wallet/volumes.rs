@@ -42,3 +42,15 @@ async fn a_second_init_succeeds_only_for_a_journal_that_has_what_it_asks_for() {
     fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
     assert_fails(&firm.home, "wallet init --first", "a journal of head");
 }
+
+#[tokio::test]
+async fn init_takes_a_journal_whose_orders_are_lost_as_a_start_does() {
+    let firm = Firm::start(FUNDS).await;
+    let paid = firm.pay("paid", 1).await;
+    firm.crash_and(|home| {
+        fs::write(home.join("journal/orders"), [0; 4096]).unwrap();
+        assert_eq!(run(home, "wallet init --first")["made"], false);
+    })
+    .await;
+    assert_eq!(firm.pay("paid", 1).await["transfer"], paid["transfer"]);
+}

@@ -16,14 +16,24 @@ use crate::{Node, Verifier};
 pub async fn page_of_book(
     (client, verifier): (&Client, &Arc<Verifier>),
     book: Address,
-    (after, snapshot): (TransferId, u64),
+    after: (TransferId, u64),
 ) -> Result<Links> {
     let node = Node { client: client.clone().on_its_word(), member: 0, is_own: false };
     let (_kept_open, link) = watch::channel(<_>::default());
     let members = Members::new(Remotes::of_command(vec![node]), verifier.clone(), link);
-    let book = Scope { head: verifier.head(), account: book };
-    match headwater_inquiry::answer(&members, &Question::Links { book, after, snapshot }).await? {
-        Event::Links(links) => Ok(links),
-        _ => bail!("the member gives no links"),
+    members.page_of_book(book, after).await
+}
+
+impl Members {
+    pub(crate) async fn page_of_book(
+        &self,
+        book: Address,
+        (after, snapshot): (TransferId, u64),
+    ) -> Result<Links> {
+        let book = Scope { head: self.head, account: book };
+        match headwater_inquiry::answer(self, &Question::Links { book, after, snapshot }).await? {
+            Event::Links(links) => Ok(links),
+            _ => bail!("the member gives no links"),
+        }
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use tracing::info;
 
 use super::BOOK_PATIENCE;
+use super::ended_head::EndedHead;
 use crate::command::{Progress, Say};
 use crate::core::{Core, Handle, Wallet};
 use crate::journal::exists;
@@ -48,8 +49,8 @@ fn is_unfinished(journal: &Path) -> Result<bool> {
 
 impl Setup {
     /// For a journal that is marked as unbound.
-    pub(super) async fn bind_or_discard(&self) -> Result<()> {
-        let Err(why) = self.date_book().await? else {
+    pub(super) async fn bind_or_discard(&self, ended: EndedHead) -> Result<()> {
+        let Err(why) = self.date_book(ended).await? else {
             return mark_as_unbound(&self.journal, false);
         };
         self.discard_unbound_journal()?;
@@ -90,9 +91,13 @@ impl Setup {
 
     /// Does what the wallet's first start would. If it fails, it says what to do. It gives up once
     /// nothing has moved for a while.
-    async fn date_book(&self) -> Result<Result<(), String>> {
+    async fn date_book(&self, ended: EndedHead) -> Result<Result<(), String>> {
+        let Ok(start) = self.book_start_soon().await else { return Ok(Err(NO_MEMBER.into())) };
         let signers = self.signers.values().cloned().collect();
-        let (_journal, contents) = Journal::open(&self.journal, self.head, &self.listed())?;
+        let (_journal, mut contents) = Journal::open(&self.journal, self.head, &self.listed())?;
+        if !start.is_some_and(|it| ended.has_dated(&it)) {
+            contents.cache.list_ended_head(ended.scope, ended.over_ms)?;
+        }
         let config = Config {
             role: Role::Service,
             signers,

@@ -6,15 +6,37 @@ use headwater_book::Scope;
 use headwater_files::fingerprint;
 use headwater_format::{HeadId, PublicKey};
 
+use super::BookStart;
 use crate::Setup;
 
+#[derive(Clone, Copy)]
+pub(super) struct EndedHead {
+    id: HeadId,
+    /// What the book is to adopt.
+    pub scope: Scope,
+    paid_out_ms: u64,
+    /// From this time on, it can neither pay nor fail an id.
+    pub over_ms: u64,
+}
+
+impl EndedHead {
+    /// A second date would put in doubt every id that the book has ended since its first.
+    pub fn has_dated(&self, book: &BookStart) -> bool {
+        match book {
+            BookStart::After { heads, ended } => {
+                heads.contains(&self.id) || ended.contains(&self.scope.head)
+            }
+            BookStart::Gone { until_ms } => self.paid_out_ms <= *until_ms,
+        }
+    }
+}
+
 impl Setup {
-    /// What the book is to adopt, and the time from which the old head can neither pay nor fail an id.
     pub(super) async fn end_of(
         &self,
         head: HeadId,
         old_owner: Option<PublicKey>,
-    ) -> Result<(Scope, u64)> {
+    ) -> Result<EndedHead> {
         let (ledger, name, owners) = (self.verifier.ledger()?, fingerprint(head), self.owners());
         let first = ledger.head(head).await?.map(|it| it.manifest.first().clone());
         let first = first.filter(|it| it.head_id() == head);
@@ -37,8 +59,9 @@ impl Setup {
         // The old wallet fails orders up to the last block in which the payout was not final.
         let tip = ledger.blocks(ledger.info().await?.height).await?;
         let tip_ms = tip.first().context("the main ledger has rolled back: run it again")?.time_ms;
-        let time_ms = time_ms.max(last.highest_time_ms()).max(tip_ms);
-        Ok((Scope::of_ended_head(last.hash(), owners[0]), time_ms))
+        let paid_out_ms = time_ms.max(last.highest_time_ms());
+        let scope = Scope::of_ended_head(last.hash(), owners[0]);
+        Ok(EndedHead { id: head, scope, paid_out_ms, over_ms: paid_out_ms.max(tip_ms) })
     }
 
     /// The key in an address spends again in a new head, even if the old head had replaced it.

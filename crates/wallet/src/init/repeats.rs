@@ -2,13 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use headwater_files::{Found, Readers, fingerprint, pretty_json, read_json, remove, replace};
 use headwater_format::{Address, HeadId};
 use serde::{Deserialize, Serialize};
 
 use super::Past;
 use super::adoption::is_marked_as_unbound;
+use crate::earlier_heads::EarlierHeads;
 use crate::journal::exists;
 use crate::{Journal, Setup};
 
@@ -40,15 +41,26 @@ pub(super) fn note(
 }
 
 impl Setup {
+    /// For a folder with no journal. A run that was told of an earlier head may have failed in it.
+    pub(super) fn require_no_trace_of_a_head(&self) -> Result<()> {
+        ensure!(
+            !(exists(&self.journal.join(FILE))? || EarlierHeads::is_in(&self.journal)?),
+            "{} was to get a journal that follows an earlier head, so --first could pay that head's \
+             ids again: finish the `wallet init` that began it",
+            self.journal.display()
+        );
+        Ok(())
+    }
+
     /// For a journal that is there already, and may be in use. It fails unless that has all that this
     /// run would put in, since a success says that no id of the ended head is paid again.
     pub(super) fn repeat_init(&self, past: Past) -> Result<()> {
         let (name, head) = (self.journal.display(), Journal::head_of(&self.journal)?);
-        ensure!(
-            head == Some(self.head),
-            "{name} is not empty, and is left as it is: it has a journal {}",
-            head.map_or("that names no head".into(), |it| format!("of head {}", fingerprint(it)))
-        );
+        // A start passes a file of orders that is lost, and then goes by the cache's head.
+        if let Some(other) = head.filter(|it| *it != self.head) {
+            let other = fingerprint(other);
+            bail!("{name} is not empty, and is left as it is: it has a journal of head {other}");
+        }
         let Past::InEndedHead(ended_head, _) = past else { return Ok(()) };
         let bound = match Found::of(read_json::<MadeAfter>(&self.journal.join(FILE)))? {
             Found::Is(made)
@@ -56,7 +68,7 @@ impl Setup {
             {
                 made.accounts
             }
-            _ => anyhow::bail!(
+            _ => bail!(
                 "{name} is not empty, and is left as it is: nothing shows that its journal was made \
                  with this --after-head. To use that, name a new `journal`"
             ),

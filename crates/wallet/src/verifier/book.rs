@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-use headwater_book::{IdHash, Links, Note, Proven};
+use headwater_book::{IdHash, Note, Proven};
 use headwater_client::Client;
 use headwater_format::{Account, Address, BadReceipt, HeaderLink, TransferId};
 
@@ -50,15 +50,6 @@ impl Verifier {
             HeaderLink::Digest(_) => None,
         };
         Ok(Proven { record, snapshot, accounts: accounts.unwrap_or_default(), time_ms })
-    }
-
-    pub(crate) async fn links_after(
-        self: &Arc<Self>,
-        client: &Client,
-        book: Address,
-        after: (TransferId, u64),
-    ) -> Result<Links> {
-        inquiry::links_after(&self.proofs_of(client), book, after).await
     }
 
     /// The ids that these saved transfers paid, by transfer and output. Each is in the snapshot beside it.
