@@ -40,7 +40,7 @@ impl Head {
 
     fn wary(&self, urls: &str) -> Client {
         let client = Client::new(urls, &self.0.plan().member(member(0)).token, None).unwrap();
-        client.with_manifest(self.manifest())
+        client.with_manifest(self.manifest()).for_head(self.manifest().head_id())
     }
 
     /// A payment that is valid for so many more blocks.
@@ -213,11 +213,14 @@ async fn only_the_caller_says_whom_to_believe() {
     let head = Head::start().await;
     let ((paid, snapshot), address) = (head.pay(100_000).await, head.0.address(member(0)));
     let other = Manifest { nonce: Hash([7; 32]), ..head.manifest() };
-    let client = head.wary(&head.url()).with_manifest(other);
+    let token = &head.0.plan().member(member(0)).token;
+    let client = Client::new(head.url().as_str(), token, None).unwrap().with_manifest(other);
+    let elsewhere = deliver(&client, &paid).await.unwrap_err();
+    assert_eq!(elsewhere.code(), Some(headwater_client::api::ErrorCode::Conflict));
     let (mut sender, _) = client.stream().await.unwrap();
     for outcome in [
         deliver(&client.for_head(head.manifest().head_id()), &paid).await.map(drop),
-        deliver(&client, &paid).await.map(drop),
+        client.lookup(paid.id()).await.map(drop),
         client.deposit(Default::default()).await.map(drop),
         client.withdrawal(0).await.map(drop),
         sender.submit(&[(0, encode(&paid))]).await,
@@ -279,7 +282,9 @@ async fn a_time_or_a_date_as_a_height_is_not_sent() {
     // As an earlier release would have sent it.
     let sent = head.prepare(1_800_000_000, |_| {}).await;
     let (mut sender, _answers) = head.own().stream().await.unwrap();
-    sender.submit(&[(0, encode(&sent))]).await.unwrap();
+    let refused = sender.submit(&[(0, encode(&sent))]).await;
+    assert!(matches!(refused, Err(Error::FarHeight { .. })), "{refused:?}");
+    sender.submit_with_any_heights(&[(0, encode(&sent))]).await.unwrap();
     while head.own().lookup(sent.id()).await.unwrap() == Answer::Unknown {
         sleep(Duration::from_millis(50)).await;
     }

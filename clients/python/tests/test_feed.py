@@ -199,11 +199,12 @@ def test_a_debit_cannot_be_shown_as_another_transfers(head: Head) -> None:
 
 def test_a_feed_needs_the_manifest_of_its_head(head: Head) -> None:
     address = Address.of(head.key.public)
-    with head.client() as client:
-        named = Address.of(head.key.public, head=head.manifest.head_id)
+    named = Address.of(head.key.public, head=head.manifest.head_id)
+    with head.client(manifest=head.manifest) as client:
         assert feed_of(client, named) == feed_of(head.own, address)
-        with pytest.raises(Unproven, match="no manifest"):
-            client.payments(address, "now")
+    for it in (address, named):
+        with head.client() as client, pytest.raises(Unproven, match="no manifest"):
+            client.payments(it, "now")
     other = head.manifest.model_copy(update={"nonce": "07" * 32})
     # The relay drops the header that names the head.
     with (

@@ -172,6 +172,8 @@ def test_true_rejections_are_proven(head: Head) -> None:
         body = head.prepare(valid_blocks=20).body
         # Later payments must leave its input alone.
         head.outlast(late := body.model_copy(update={"inputs": ("07" * 32,)}).sign(head.key))
+        assert client.submit(late).code == "unproven"
+        late = late.for_head(head.manifest.head_id)
         assert client.deliver(late).code == client.submit(late).code == "expired"
         # Its own head may have saved it. The relay drops the header that names that.
         with head.lying(lambda *_: None) as url, head.client(url, manifest=head.manifest) as other:
@@ -188,11 +190,10 @@ def test_only_the_caller_says_whom_to_believe(head: Head, monkeypatch: pytest.Mo
     saved, owner = Saved(paid.id, snapshot), head.key.public
     with head.client() as client:
         assert "no manifest" in str(client.deliver(paid).last)
-        Wallet(client, head.key, Address.of(owner, head=head.manifest.head_id))
-        assert client.deliver(paid) == saved
-    with head.client() as client:
-        Wallet(client, head.key, Address.of(owner, head="07" * 32))
-        assert "not in the head" in str(client.deliver(paid).last)
+        named = Wallet(client, head.key, Address.of(owner, head=head.manifest.head_id))
+        assert "no manifest" in str(client.deliver(paid).last)
+        with pytest.raises(Unproven, match="no manifest"):
+            named.prepare(Output(amount=1, address=PAYEE))
         Wallet(client, head.key, own_member=True)
         assert client.deliver(paid) == saved
     with head.client(manifest=head.manifest.model_copy(update={"nonce": "07" * 32})) as client:

@@ -108,7 +108,7 @@ def test_new_money_comes_by_cursor_and_by_signed_webhook(
 ) -> None:
     cursor = service.incoming("now").next
     with Client(members[1]["url"], Path(members[1]["token_file"]).read_text()) as client:
-        payer = Wallet(client, SecretKey.from_file(members[1]["key_file"]))
+        payer = Wallet(client, SecretKey.from_file(members[1]["key_file"]), own_member=True)
         client.deliver(
             payer.prepare(Output(amount=9, address=members[0]["address"], reference=b"tip"))
         )

@@ -1,5 +1,8 @@
 /** One request and its reply, to a member or to a wallet service. */
 
+import { createHash } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
 import type { z } from "zod";
 
 import { ApiError, type HeadwaterError, Invalid, Unreachable } from "./errors.js";
@@ -29,7 +32,7 @@ export async function call<S extends z.ZodType>(
   }
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
   try {
-    return await nodes.request(target, { ...options, waitMs }, (got) =>
+    return await send(nodes, target, { ...options, waitMs }, (got) =>
       read(reply, got, options.isForIt),
     );
   } catch (error) {
@@ -39,10 +42,30 @@ export async function call<S extends z.ZodType>(
 }
 
 export function callForBytes(nodes: Nodes, target: string, sending: Sending): Promise<Buffer> {
-  return nodes.request(target, sending, (got) => {
+  return send(nodes, target, sending, (got) => {
     if (!got.ok) read(ErrorBody, got);
     return got.bytes;
   });
+}
+
+/** A read waits out a rate limit, as it may be one of many that belong together. */
+async function send<T>(
+  nodes: Nodes,
+  target: string,
+  sending: Sending,
+  read: (reply: Reply) => T,
+): Promise<T> {
+  const end = Math.min(sending.deadline ?? Infinity, performance.now() + nodes.timeoutMs);
+  for (let failures = 0; ; failures++) {
+    try {
+      return await nodes.request(target, sending, read);
+    } catch (error) {
+      const [pause, isRead] = [pauseMs(failures), !sending.method && !sending.body];
+      const mayWait = isRead && error instanceof ApiError && error.code === "rate_limited";
+      if (!mayWait || sending.signal?.aborted || performance.now() + pause >= end) throw error;
+      await sleep(pause);
+    }
+  }
 }
 
 /** An answer that another node may better, so it is passed over as that error would be. */
@@ -89,11 +112,17 @@ function read<S extends z.ZodType>(
 
 /** Notes a list's next cursor in `seen`. A list that comes back to one would never end. */
 export function unlessCircular<Cursor>(seen: Set<unknown>, cursor: Cursor): Cursor {
-  if (seen.has(cursor)) {
+  // A cursor can be long, so only its hash is kept.
+  const mark = createHash("sha256").update(String(cursor)).digest("base64");
+  if (seen.has(mark)) {
     throw new Unreachable("its list never ends, as it leads back to an earlier page");
   }
-  seen.add(cursor);
+  seen.add(mark);
   return cursor;
+}
+
+export function ensureTime(deadline: number, what: string): void {
+  if (performance.now() > deadline) throw new Unreachable(`time is up, and ${what}`);
 }
 
 /** A node that is cut off gives empty pages without end. */

@@ -4,12 +4,20 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { AccountReceipt } from "./accounts.js";
 import { tidyAddress } from "./address.js";
-import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs, unlessCircular } from "./calls.js";
+import {
+  advisedMs,
+  call,
+  ensureTime,
+  forAllTries,
+  leaveIfStuck,
+  pauseMs,
+  unlessCircular,
+} from "./calls.js";
 import { HeadwaterError, Unproven, Unreachable } from "./errors.js";
 import { Feed, type FeedOptions } from "./feed.js";
 import { Nodes, type Sending } from "./nodes.js";
 import { Evidence } from "./outcomes.js";
-import { headId, Manifest } from "./proofs.js";
+import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
 import { Status } from "./status.js";
@@ -40,7 +48,9 @@ export interface ClientOptions {
 /** What a wallet needs of its client, and users do not. */
 export interface Inside {
   trust: Trust;
-  deliverOnItsWord(transfer: Transfer): Promise<Delivery>;
+  deliverOnItsWord(transfer: Transfer, deadline: number): Promise<Delivery>;
+  entries(address: string, asset: number, deadline: number): AsyncGenerator<replies.Unspent, void>;
+  origins(address: string, entries: string[], deadline: number): AsyncGenerator<Uint8Array, void>;
 }
 export let insideOf: (client: Client) => Inside;
 
@@ -53,7 +63,10 @@ export class Client {
   static {
     insideOf = (client) => ({
       trust: client.#trust,
-      deliverOnItsWord: (transfer) => client.#deliver(transfer, DELIVERY_MS, false),
+      deliverOnItsWord: (transfer, deadline) =>
+        client.#deliver(transfer, Math.min(DELIVERY_MS, deadline - performance.now()), false),
+      entries: (...given) => client.#entries(...given),
+      origins: (...given) => client.#origins(...given),
     });
   }
 
@@ -156,11 +169,20 @@ export class Client {
   }
 
   /** Oldest first. Each page that this reads is true of its own snapshot. */
-  async *entries(address: string, { asset = 0 } = {}): AsyncGenerator<replies.Unspent, void> {
+  entries(address: string, { asset = 0 } = {}): AsyncGenerator<replies.Unspent, void> {
+    return this.#entries(address, asset, Infinity);
+  }
+
+  async *#entries(
+    address: string,
+    asset: number,
+    deadline: number,
+  ): AsyncGenerator<replies.Unspent, void> {
     let after: string | null = null;
     const seen = new Set();
     do {
-      const page: replies.Entries = await this.entriesPage(address, after, { asset });
+      ensureTime(deadline, "the member's list of entries has not ended");
+      const page: replies.Entries = await this.#entriesPage(address, after, asset, deadline);
       yield* page.entries;
       after = unlessCircular(seen, page.next);
     } while (after !== null);
@@ -171,12 +193,27 @@ export class Client {
     after: string | null = null,
     { asset = 0 } = {},
   ): Promise<replies.Entries> {
-    const path = ["addresses", tidyAddress(address), "entries"];
-    return call(this.#nodes, replies.Entries, path, { query: { after, limit: PAGE_ITEMS, asset } });
+    return this.#entriesPage(address, after, asset, Infinity);
+  }
+
+  #entriesPage(address: string, after: string | null, asset: number, deadline: number) {
+    const [path, query] = [
+      ["addresses", tidyAddress(address), "entries"],
+      { after, limit: PAGE_ITEMS, asset },
+    ];
+    return call(this.#nodes, replies.Entries, path, { query, deadline });
   }
 
   /** The encoded bodies that made these entries, as far as the member still has them. */
-  async *origins(address: string, entries: readonly string[]): AsyncGenerator<Uint8Array, void> {
+  origins(address: string, entries: readonly string[]): AsyncGenerator<Uint8Array, void> {
+    return this.#origins(address, entries, Infinity);
+  }
+
+  async *#origins(
+    address: string,
+    entries: readonly string[],
+    deadline: number,
+  ): AsyncGenerator<Uint8Array, void> {
     const path = ["addresses", tidyAddress(address), "origins"];
     for (let at = 0; at < entries.length; at += NAMED_ORIGINS) {
       const query = {
@@ -184,7 +221,11 @@ export class Client {
         before: null as number | null,
       };
       for (;;) {
-        const { bodies, before } = await call(this.#nodes, replies.Origins, path, { query });
+        ensureTime(deadline, "the member has not shown what made its entries");
+        const { bodies, before } = await call(this.#nodes, replies.Origins, path, {
+          query,
+          deadline,
+        });
         yield* bodies;
         if (before === null || before >= (query.before ?? Infinity)) break;
         query.before = before;
@@ -243,7 +284,7 @@ export class Client {
     if (this.#trust.isOwnMember || !answer.final) return answer;
     let evidence;
     try {
-      evidence = await Evidence.of(this.#nodes, this.#trust, transfer?.head, deadline);
+      evidence = new Evidence(this.#nodes, this.#trust, transfer?.head, deadline);
       await evidence.prove(answer, id, transfer);
       return answer;
     } catch (thrown) {
@@ -258,11 +299,21 @@ export class Client {
     }
   }
 
+  /** In any other head than the manifest's a transfer could be saved, and never be proven. */
+  #provableHead(): string | undefined {
+    try {
+      return this.#trust.isOwnMember ? undefined : this.#trust.headId();
+    } catch (error) {
+      if (error instanceof Unproven) return undefined;
+      throw error;
+    }
+  }
+
   #submit(transfer: Transfer, options: Sending): Promise<replies.Answer> {
     const sending = {
       ...options,
       body: transfer.toBytes(),
-      head: transfer.head,
+      head: transfer.head ?? this.#provableHead(),
       isForIt: names(transfer.id),
     };
     return call(this.#nodes, replies.Answer, ["transfers"], sending);
@@ -282,8 +333,13 @@ export class Client {
     for (let [failures, waitMs] = [0, firstWaitMs]; ; failures++) {
       const began = performance.now();
       const misses: HeadwaterError[] = [];
+      let source: string | undefined;
       const last = await this.#submit(transfer, { waitMs, deadline, misses })
-        .then((it) => (needsProof ? this.#proven(it, transfer.id, transfer, deadline) : it))
+        .then((it) => {
+          // Another node may be asked for the proof.
+          source = this.#nodes.lastUsed;
+          return needsProof ? this.#proven(it, transfer.id, transfer, deadline) : it;
+        })
         .catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
@@ -307,7 +363,7 @@ export class Client {
         waitMs = Math.min(2 * waitMs, LONG_POLL_MS);
       } else {
         // This node may be cut off. The next may be frozen, so its wait is short.
-        this.#nodes.moveOn();
+        this.#nodes.moveOn(source);
         waitMs = firstWaitMs;
       }
       await sleep(pause);
@@ -323,8 +379,7 @@ export class Client {
     cursor: string | null,
     options: { limit?: number; waitMs?: number; signal?: AbortSignal } & FeedOptions = {},
   ): Promise<replies.Payments> {
-    const trust = this.#trust.forFeedOf(address);
-    const head = this.#trust.isOwnMember ? undefined : headId(await trust.manifest());
+    const head = this.#trust.isOwnMember ? undefined : this.#trust.headId();
     const { limit = PAGE_ITEMS, waitMs, signal, asset, subAccounts, offers } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
     const assets = asset === "all" ? { all_assets: true } : { asset };
@@ -332,7 +387,7 @@ export class Client {
     const page = await call(this.#nodes, replies.Payments, path, { waitMs, signal, query, head });
     leaveIfStuck(this.#nodes, cursor, page);
     if (head === undefined) return page;
-    return new Feed(address, options).proven(this.#nodes, trust, cursor, page);
+    return new Feed(address, options).proven(this.#nodes, this.#trust, cursor, page);
   }
 
   /**

@@ -1,7 +1,7 @@
 /** Proof of a feed's page. Its items must be just those that follow from the snapshots it names. */
 
 import { addressIn, parseAddress, subAccount } from "./address.js";
-import { ensure, Invalid, Unproven } from "./errors.js";
+import { ensure, HeadwaterError, Invalid, Unproven } from "./errors.js";
 import { toJson } from "./json.js";
 import type { Nodes } from "./nodes.js";
 import { Payment, type Payments } from "./replies.js";
@@ -45,13 +45,18 @@ export class Feed {
     this.#offers = offers;
   }
 
-  /** The page, or its start if that took long. Throws `Unproven` for any false item. */
+  /**
+   * The page, or its start if that took long or a request has failed for now.
+   * Throws `Unproven` for any false item.
+   */
   async proven(nodes: Nodes, trust: Trust, cursor: string | null, page: Payments) {
+    // Another node may be asked for the proof.
+    const source = nodes.lastUsed;
     try {
       return await this.#proven(nodes, trust, cursor, page);
     } catch (cause) {
+      nodes.moveOn(source);
       if (!(cause instanceof Invalid)) throw cause;
-      nodes.moveOn();
       throw new Unproven(`the member has not proven its feed: ${cause.message}`, { cause });
     }
   }
@@ -65,11 +70,17 @@ export class Feed {
     const textOf = (it: Payment) => toJson(Payment, { ...it, cursor: String(placeOf(it.cursor)) });
     for (const number of new Set(page.payments.map((it) => it.snapshot))) {
       const last = payments.at(-1);
-      if (last && performance.now() > deadline) {
-        return { payments, next: last.cursor, caught_up: false };
+      const start = last && { payments, next: last.cursor, caught_up: false };
+      if (start && performance.now() > deadline) return start;
+      let round;
+      try {
+        round = await savedRound(nodes, trust, number);
+      } catch (error) {
+        if (start && error instanceof HeadwaterError && error.isTransient) return start;
+        throw error;
       }
       const listed = page.payments.filter((it) => it.snapshot === number);
-      const real = this.#payments(await savedRound(nodes, trust, number)).filter(
+      const real = this.#payments(round).filter(
         (it) => first < placeOf(it.cursor) && placeOf(it.cursor) <= end,
       );
       const isTrue = listed.map(textOf).join() === real.map(textOf).join();

@@ -9,6 +9,8 @@ import { ApiError, HeadwaterError, NotConnected, Unreachable } from "./errors.js
 const FIRST_PATIENCE_MS = 250;
 /** A try that is given up must send all its bytes again, so a long request gets time for them. */
 const SLOW_BYTES_PER_MS = 125;
+/** A reply that comes slower than this earns no time, so that no server can hold a call with a drip. */
+const SLOWEST_BYTES_PER_MS = 16;
 /** Lets an answer arrive that a node gives at the caller's deadline. */
 export const GRACE_MS = 1000;
 /** Once one node lacks some history, a slow one gets this long. It may be asking its object store. */
@@ -48,7 +50,7 @@ export class Nodes {
   #used = "";
   readonly #connections = new Connections();
   readonly #token: string;
-  readonly #timeoutMs: number;
+  readonly timeoutMs: number;
 
   constructor(urls: string | readonly string[], token: string, timeoutMs: number) {
     this.#urls = (typeof urls === "string" ? urls.split(",") : urls).map(checked);
@@ -58,7 +60,7 @@ export class Nodes {
       throw new TypeError("a token is one word: the contents of its file");
     }
     this.#token = token.trim();
-    this.#timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
   }
 
   get areSeveral(): boolean {
@@ -66,13 +68,18 @@ export class Nodes {
   }
 
   /**
-   * Leaves the node and the connection of the request that has just ended. Call it before waiting
-   * for anything else, as another request may end meanwhile.
+   * The node of the request that has just ended. Ask before waiting for anything else, as another
+   * request may end meanwhile.
    */
-  moveOn(): void {
-    this.#connections.renew(this.#used);
+  get lastUsed(): string {
+    return this.#used;
+  }
+
+  /** Leaves that node and its connection. */
+  moveOn(url = this.#used): void {
+    this.#connections.renew(url);
     // Other calls may have left it already.
-    if (this.#urls[0] === this.#used) this.#startAt(1);
+    if (this.#urls[0] === url) this.#startAt(1);
   }
 
   /** Every node by itself. */
@@ -86,7 +93,7 @@ export class Nodes {
    */
   async oneAtATime<T>(ask: (one: Nodes) => Promise<T>): Promise<T> {
     const refusals: ApiError[] = [];
-    for (const one of this.each(this.#timeoutMs)) {
+    for (const one of this.each(this.timeoutMs)) {
       try {
         return await ask(one);
       } catch (error) {
@@ -103,7 +110,7 @@ export class Nodes {
     const began = performance.now();
     const deadline = Math.max(sending.deadline ?? Infinity, began) + GRACE_MS;
     const sendingMs = (sending.body?.length ?? 0) / SLOW_BYTES_PER_MS;
-    let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS + sendingMs : this.#timeoutMs;
+    let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS + sendingMs : this.timeoutMs;
     const late = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
     let failure: HeadwaterError = late;
     const first = this.#urls[0];
@@ -119,7 +126,7 @@ export class Nodes {
         if (leftMs <= 0) throw failure;
         try {
           const timeoutMs = Math.min(waitMs + patienceMs, leftMs);
-          const reply = read(await this.#send(url, target, sending, timeoutMs));
+          const reply = read(await this.#send(url, target, sending, timeoutMs, deadline));
           stayAt(url);
           return reply;
         } catch (error) {
@@ -135,7 +142,7 @@ export class Nodes {
           this.#connections.renew(url);
         }
       }
-      const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.#timeoutMs;
+      const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.timeoutMs;
       if (slow.length === 0 || !this.areSeveral || signal?.aborted) throw failure;
       if (performance.now() >= began + waitMs + inAllMs) throw failure;
       order = [...order.filter((url) => !slow.includes(url)), ...slow];
@@ -151,13 +158,25 @@ export class Nodes {
     target: string,
     { body, head, asOf, signal, method, mostBytes = MOST_REPLY_BYTES }: Sending,
     timeoutMs: number,
+    deadline: number,
   ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
     const request = new AbortController();
     const abort = () => {
       request.abort();
     };
-    const timer = setTimeout(abort, signal?.aborted ? 0 : timeoutMs);
+    let earned = 0;
+    const noteProgress = (bytes: number) => {
+      const now = performance.now();
+      earned = Math.max(earned, now) + bytes / SLOWEST_BYTES_PER_MS;
+      earned = Math.min(earned, now + this.timeoutMs, deadline);
+    };
+    const abortUnlessMoving = () => {
+      const leftMs = earned - performance.now();
+      if (leftMs >= 1) timer = setTimeout(abortUnlessMoving, leftMs);
+      else abort();
+    };
+    let timer = setTimeout(abortUnlessMoving, signal?.aborted ? 0 : timeoutMs);
     signal?.addEventListener("abort", abort);
     const socket = { hasConnected: false };
     try {
@@ -193,7 +212,7 @@ export class Nodes {
       return {
         ok: status >= 200 && status < 300,
         status,
-        bytes: await bytesOf(response, mostBytes),
+        bytes: await bytesOf(response, mostBytes, noteProgress),
       };
     } catch (error) {
       // In mid-reply, an abort shows as a broken connection.
@@ -208,12 +227,17 @@ export class Nodes {
   }
 }
 
-async function bytesOf(response: AsyncIterable<Buffer>, most: number): Promise<Buffer> {
+async function bytesOf(
+  response: AsyncIterable<Buffer>,
+  most: number,
+  noteProgress: (bytes: number) => void,
+): Promise<Buffer> {
   const pieces = [];
   let bytes = 0;
   for await (const piece of response) {
     if ((bytes += piece.length) > most) throw new Error("the reply is too long");
     pieces.push(piece);
+    noteProgress(piece.length);
   }
   return Buffer.concat(pieces);
 }

@@ -7,8 +7,8 @@ import { ensure, Invalid, Unproven } from "./errors.js";
 import { hasApplied, Header, headerHash } from "./header.js";
 import { Hex32 } from "./json.js";
 import { GRACE_MS, type Nodes } from "./nodes.js";
-import { Certificate, headId, verifyCertificate } from "./proofs.js";
-import { Receipt, verifyReceipt } from "./receipt.js";
+import { Certificate, verifyCertificate } from "./proofs.js";
+import { Receipt, RECEIPT_BYTES, signedHeaders, verifyReceipt } from "./receipt.js";
 import type { Answer } from "./replies.js";
 import { Status } from "./status.js";
 import { checkBody, type Transfer } from "./transfer.js";
@@ -27,19 +27,18 @@ const History = z.object({ rounds: z.array(Round) });
 
 /** Asks for it until its deadline. Each method throws unless it has shown what it is named for. */
 export class Evidence {
-  private constructor(
+  private readonly head: string;
+
+  constructor(
     private readonly nodes: Nodes,
     private readonly trust: Trust,
-    private readonly head: string,
+    madeFor: string | undefined,
     private readonly deadline: number,
-  ) {}
-
-  static async of(nodes: Nodes, trust: Trust, madeFor: string | undefined, deadline: number) {
-    const head = headId(await trust.manifest(deadline));
-    if (madeFor !== undefined && madeFor.toLowerCase() !== head) {
-      throw new Unproven(`it was made for head ${madeFor}, and the manifest is of ${head}`);
+  ) {
+    this.head = trust.headId();
+    if (madeFor !== undefined && madeFor.toLowerCase() !== this.head) {
+      throw new Unproven(`it was made for head ${madeFor}, and the manifest is of ${this.head}`);
     }
-    return new Evidence(nodes, trust, head, deadline);
   }
 
   async prove(answer: Extract<Answer, { final: true }>, id: string, transfer?: Transfer) {
@@ -56,9 +55,12 @@ export class Evidence {
   }
 
   async #saved(id: string) {
-    const receipt = await this.#ask(Receipt, ["transfers", id, "receipt"]);
+    const receipt = await this.#ask(Receipt, ["transfers", id, "receipt"], {
+      mostBytes: RECEIPT_BYTES,
+    });
     const snapshot = await this.trust.check(
       (manifest) => verifyReceipt(receipt, manifest, id, this.trust.settled),
+      signedHeaders(receipt),
       this.deadline,
     );
     return { snapshot, body: receipt.transfer };
@@ -71,15 +73,18 @@ export class Evidence {
   }
 
   /** Reads the ids of every snapshot that could have saved it. */
-  async #neverSaved({ id, body }: Transfer): Promise<void> {
-    const [status, { settled }] = [await this.#ask(Status, ["status"]), this.trust];
+  async #neverSaved({ id, body, head }: Transfer): Promise<void> {
+    // Every head but its own can show that it has never saved it.
+    if (head === undefined)
+      throw new Unproven("another head may have saved it: name its own with `forHead`");
+    const [status, settled] = [await this.#ask(Status, ["status"]), this.trust.finalHeader()];
     const [first, last] = [body.valid_from ?? 0n, body.valid_until ?? Infinity];
     if (settled === undefined && status.snapshot_height <= last) {
       const hasEnded = status.condition === "settled" || status.condition === "paid_out";
       const advice = hasEnded ? "Give the client the `settled` header" : CANCEL;
       throw new Unproven(`the transfer has not expired. ${advice}`);
     }
-    const end = settled?.head === this.head ? headerHash(settled) : undefined;
+    const end = settled && headerHash(settled);
     let before: string | undefined;
     for (let after = (await this.#lastBelow(first, status)) - 1; ;) {
       for (const { header, certificate, transfers } of await this.#page(after, PAGE_ROUNDS)) {
@@ -115,7 +120,8 @@ export class Evidence {
     if (performance.now() > this.deadline + GRACE_MS) {
       throw new Unproven(`there was no time to read its history. ${CANCEL}`);
     }
-    const [first, ...rest] = (await this.#ask(History, ["history"], { after, limit })).rounds;
+    const [first, ...rest] = (await this.#ask(History, ["history"], { query: { after, limit } }))
+      .rounds;
     if (!first) throw new Unproven(`its history ends too early to show that. ${CANCEL}`);
     return [first, ...rest];
   }
@@ -124,9 +130,13 @@ export class Evidence {
     const isIts = headerHash(certificate.header) === hash;
     ensure(isIts, "Links", "a certificate is of another snapshot");
     try {
-      await this.trust.check((manifest) => {
-        verifyCertificate(certificate, manifest);
-      }, this.deadline);
+      await this.trust.check(
+        (manifest) => {
+          verifyCertificate(certificate, manifest);
+        },
+        [certificate.header],
+        this.deadline,
+      );
       return true;
     } catch (error) {
       // The present members have signed a later one.
@@ -135,8 +145,8 @@ export class Evidence {
     }
   }
 
-  #ask<S extends z.ZodType>(reply: S, path: string[], query?: Call["query"]) {
-    return call(this.nodes, reply, path, { query, head: this.head, deadline: this.deadline });
+  #ask<S extends z.ZodType>(reply: S, path: string[], options?: Pick<Call, "query" | "mostBytes">) {
+    return call(this.nodes, reply, path, { ...options, head: this.head, deadline: this.deadline });
   }
 }
 

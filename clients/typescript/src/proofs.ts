@@ -253,12 +253,6 @@ export function verifyCertificate(certificate: Certificate, newest: Manifest): v
   }
 }
 
-/** Whether `other` is that manifest or an earlier one. */
-export function includes(manifest: Manifest, other: Manifest): boolean {
-  const its = [...(manifest.earlier ?? []), manifest][other.earlier?.length ?? 0];
-  return !!its && manifestHash(its) === manifestHash(other) && headId(manifest) === headId(other);
-}
-
 /** Whether all members of `later` sign under `signers` too, with the same head keys. */
 export const speaksFor = (signers: Manifest, later: Manifest): boolean =>
   later.members.every(({ keys }) => signers.members.some((it) => it.keys.head === keys.head));

@@ -49,6 +49,12 @@ export const SavedHeader = z.object({
 });
 type SavedHeader = z.output<typeof SavedHeader>;
 
+/** The longest chains and the largest transfer fit in this. */
+export const RECEIPT_BYTES = 1 << 20;
+
+export const signedHeaders = ({ certificate, descent }: SavedHeader): ShownHeader[] =>
+  descent ? [certificate.header, descent.certificate.header] : [certificate.header];
+
 export const Receipt = SavedHeader.extend({
   id: Hex32,
   transfer: Body.optional(),

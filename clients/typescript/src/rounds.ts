@@ -9,14 +9,20 @@ import { call, callForBytes } from "./calls.js";
 import { ensure, Invalid } from "./errors.js";
 import { hasApplied, type Header, headerHash, readHeader } from "./header.js";
 import type { Nodes } from "./nodes.js";
-import { headId, type Manifest, manifestsOf } from "./proofs.js";
-import { SavedHeader, verifyChain, verifySaved } from "./receipt.js";
+import { type Manifest, manifestsOf } from "./proofs.js";
+import { RECEIPT_BYTES, SavedHeader, signedHeaders, verifyChain, verifySaved } from "./receipt.js";
 import { BODY, ENTRY, OFFER } from "./transfer.js";
 import type { Trust } from "./trust.js";
 import { ASSET, HASH, hashOf, list, option } from "./wire.js";
 
 /** 16 full parcels and their debits, with room for the headers that follow. */
 const MOST_BYTES = 128 << 20;
+/** The largest transfer with its debits. */
+const BYTES_FOR_EACH = 36 << 10;
+/** Its header, its certificate and the main ledger's events. */
+const BYTES_BESIDE = 2 << 20;
+/** The headers up to a certificate, which are not parsed. */
+const BYTES_AFTER = 16 << 20;
 const [ABSORBED_TAG, WITHDRAWALS_PAID_TAG] = [0, 1];
 const DEPOSIT = P.struct({ number: P.U64LE, id: HASH, entries: list(ENTRY) });
 const ENDED = P.struct({ zero: P.U64LE, entry: HASH, offer: OFFER });
@@ -47,18 +53,20 @@ export interface Round {
 
 /** Throws `Invalid` unless the member proves all of it. */
 export async function savedRound(nodes: Nodes, trust: Trust, number: number): Promise<Round> {
-  const head = headId(await trust.manifest());
-  const sending = { head, mostBytes: MOST_BYTES };
-  const bytes = await callForBytes(nodes, `/v1/excerpts?snapshots=${number}`, sending);
-  const { header, events, transfers, record } = decoded(bytes, number);
-  const receipt = await call(nodes, SavedHeader, ["snapshots", number, "receipt"], { head });
-  const manifest = await trust.check((known) => {
+  const [head, path] = [trust.headId(), ["snapshots", number, "receipt"]];
+  const receipt = await call(nodes, SavedHeader, path, { head, mostBytes: RECEIPT_BYTES });
+  const { saved, manifest } = await trust.check((known) => {
     const own = verifyChain(receipt, known, trust.settled);
     verifySaved(receipt, own, known, trust.settled);
-    const isIts = headerHash(own) === headerHash(header) && header.number === BigInt(number);
-    ensure(isIts, "Proof", `that is not snapshot ${number}`);
-    return manifestsOf(header, known)[0];
-  });
+    return { saved: own, manifest: manifestsOf(own, known)[0] };
+  }, signedHeaders(receipt));
+  ensure(saved.number === BigInt(number), "Proof", `that is not snapshot ${number}`);
+  // Nothing in it can be checked until all is parsed, so the proven header bounds its size.
+  const ownBytes = BYTES_BESIDE + saved.transfer_count * BYTES_FOR_EACH;
+  const mostBytes = Math.min(MOST_BYTES, ownBytes + BYTES_AFTER);
+  const bytes = await callForBytes(nodes, `/v1/excerpts?snapshots=${number}`, { head, mostBytes });
+  const { header, events, transfers, record } = decoded(bytes.subarray(0, ownBytes), number);
+  ensure(headerHash(header) === headerHash(saved), "Proof", `that is not snapshot ${number}`);
   ensure(header.version !== 1, "Version", "a header of version 1 does not show who paid");
   // The hash has the debits as one list, so this is what ties each to its transfer.
   const isShaped = transfers.every(

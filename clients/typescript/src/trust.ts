@@ -2,21 +2,23 @@
 
 import { readFileSync } from "node:fs";
 
-import { parseAddress } from "./address.js";
 import { call } from "./calls.js";
-import { Invalid, Unproven } from "./errors.js";
-import type { Header } from "./header.js";
+import { ensure, Invalid, Unproven } from "./errors.js";
+import type { Header, ShownHeader } from "./header.js";
 import type { Nodes } from "./nodes.js";
 import {
   beginningOf,
+  checkManifest,
   headId,
-  includes,
   Manifest,
   manifestHash,
   parseManifest,
   speaksFor,
 } from "./proofs.js";
 
+const MAX_EDITIONS = 256;
+/** In JSON, with 16 members and 8 assets. */
+const EDITION_BYTES = 16 << 10;
 export const OR_OWN = "ownMember: true if the member is your firm's own";
 
 export interface TrustOptions {
@@ -28,15 +30,16 @@ export interface TrustOptions {
   ownMember?: boolean;
 }
 
-/** A member could show a head of its own making, so it never chooses the manifest. */
+/**
+ * A member could show a head of its own making, so it never chooses the manifest. Nor will the
+ * 8 bytes in an address do: a manifest's author can make a second with the same.
+ */
 export class Trust {
   readonly #nodes: Nodes;
   #manifest: Manifest | undefined;
   readonly settled: Header | undefined;
   isOwnMember: boolean;
-  /** The start of the head's id, from the caller's own address. */
-  namedHead: string | undefined;
-  readonly #ofFeeds = new Map<string, Trust>();
+  #headId: string | undefined;
 
   constructor(nodes: Nodes, { manifest, settled, ownMember = false }: TrustOptions) {
     if (!["object", "undefined"].includes(typeof manifest) || typeof ownMember !== "boolean") {
@@ -56,49 +59,48 @@ export class Trust {
   }
 
   /** Throws `Unproven` if the caller has not said which head it means. */
-  async manifest(deadline?: number): Promise<Manifest> {
-    const named = this.namedHead;
-    this.#manifest ??= named ? await this.#ofNamedHead(named, deadline) : asForCommands();
-    return this.#manifest;
+  manifest(): Manifest {
+    return (this.#manifest ??= asForCommands());
   }
 
-  /** The address may be another's, so a head that it names counts only for its feed. */
-  forFeedOf(address: string): Trust {
-    const named = parseAddress(address).head;
-    if (this.#manifest || this.namedHead || !named) return this;
-    const trust = this.#ofFeeds.get(named) ?? new Trust(this.#nodes, { settled: this.settled });
-    trust.namedHead = named;
-    this.#ofFeeds.set(named, trust);
-    return trust;
+  headId(): string {
+    return (this.#headId ??= headId(this.manifest()));
   }
 
-  async #ofNamedHead(named: string, deadline?: number): Promise<Manifest> {
-    // The file may know of an amendment, and the member's word for one is no good.
-    try {
-      const filed = asForCommands();
-      if (headId(filed).startsWith(named)) return filed;
-    } catch (error) {
-      if (!(error instanceof Unproven)) throw error;
-    }
-    const shown = await call(this.#nodes, Manifest, ["manifest"], { deadline });
-    if (shown.amends === undefined && manifestHash(shown).startsWith(named)) return shown;
-    throw new Unproven("the member is not in the head that the address names");
+  /** Undefined if that is left to the firm's own member. */
+  meantHead(): string | undefined {
+    return this.isOwnMember && !this.#manifest ? undefined : this.headId();
   }
 
-  /** Verifies under the known manifest, or a later one of its life with all its head keys. */
-  async check<T>(verify: (manifest: Manifest) => T, deadline?: number): Promise<T> {
-    const known = await this.manifest(deadline);
+  /** `settled`, unless that is another head's, or the head has gone on after a stay. */
+  finalHeader(): Header | undefined {
+    const [last, stays] = [this.settled, editionsOf(this.manifest()).map(beginningOf)];
+    const isEnd =
+      last?.head === this.headId() && stays.every((it) => !it || it.after.number < last.number);
+    return isEnd ? last : undefined;
+  }
+
+  /**
+   * Verifies under the known manifest, or a later one of its life with all its head keys.
+   * `signed` are the headers whose certificates `verify` checks.
+   */
+  async check<T>(
+    verify: (manifest: Manifest) => T,
+    signed: ShownHeader[],
+    deadline?: number,
+  ): Promise<T> {
+    const known = this.manifest();
     const first = attempt(verify, known);
     if (!(first instanceof Invalid)) return first;
     if (!["OtherHead", "Holds"].includes(first.rule)) throw first;
-    const shown = await call(this.#nodes, Manifest, ["manifest", "newest"], { deadline });
-    const editions = [...(shown.earlier ?? []), shown];
-    for (const [at, edition] of editions.entries()) {
-      const later = { ...edition, earlier: editions.slice(0, at) };
-      const isLater = at > (known.earlier?.length ?? 0) && includes(later, known);
-      // A stay that a rollback has erased bears all its signatures too.
-      if (at > (known.earlier?.length ?? 0) && beginningOf(later)) break;
-      const verdict = isLater && speaksFor(later, known) ? attempt(verify, later) : first;
+    const sending = { deadline, mostBytes: MAX_EDITIONS * EDITION_BYTES };
+    const shown = await call(this.#nodes, Manifest, ["manifest", "newest"], sending);
+    for (const later of namedEditions(known, shown, signed)) {
+      const isSound =
+        headId(later) === this.headId() &&
+        speaksFor(later, known) &&
+        !(attempt(checkManifest, later) instanceof Invalid);
+      const verdict = isSound ? attempt(verify, later) : first;
       if (!(verdict instanceof Invalid)) return verdict;
     }
     throw new Invalid(
@@ -108,6 +110,25 @@ export class Trust {
     );
   }
 }
+
+/** Those that the headers name, and the next, whose members may hold them. None is checked. */
+function namedEditions(known: Manifest, shown: Manifest, signed: ShownHeader[]): Manifest[] {
+  const [own, listed] = [editionsOf(known), editionsOf(shown)];
+  ensure(listed.length <= MAX_EDITIONS, "Earlier", `a head has at most ${MAX_EDITIONS} manifests`);
+  const editions = [...own, ...listed.slice(own.length)];
+  // A stay that a rollback has erased bears all its signatures too.
+  const stay = editions.findIndex((it, at) => at >= own.length && beginningOf(it));
+  if (stay >= 0) editions.length = stay;
+  const hashes = editions.map((it, at) => editions[at + 1]?.amends?.previous ?? manifestHash(it));
+  const named = signed.map((it) => hashes.indexOf(it.manifest ?? it.head));
+  const isNamed = (at: number) =>
+    at >= own.length && (named.includes(at) || named.includes(at - 1));
+  return editions.flatMap((it, at) =>
+    isNamed(at) ? [{ ...it, earlier: editions.slice(0, at) }] : [],
+  );
+}
+
+const editionsOf = ({ earlier = [], ...last }: Manifest): Manifest[] => [...earlier, last];
 
 function attempt<T>(verify: (manifest: Manifest) => T, manifest: Manifest): T | Invalid {
   try {

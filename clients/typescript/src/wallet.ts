@@ -1,14 +1,17 @@
 /** Builds and signs payments from one address. */
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { verifyAccount } from "./accounts.js";
 import { addressIn, addressOf, parseAddress, signpost, tidyAddress } from "./address.js";
+import { pauseMs } from "./calls.js";
 import { type Client, insideOf, type Inside } from "./client.js";
 import { ApiError, ensure, HeadwaterError, TooLittle, Unproven } from "./errors.js";
 import type { SecretKey } from "./keys.js";
 import { entriesMade } from "./origins.js";
-import { headId } from "./proofs.js";
+import { signedHeaders } from "./receipt.js";
 import type { Unspent } from "./replies.js";
 import {
   checkOutputs,
@@ -21,6 +24,9 @@ import {
 import { VERSION } from "./wire.js";
 
 const VALID_BLOCKS = 180;
+const PREPARE_MS = 600_000;
+/** Of a longer list only the largest are kept, as any member can list without end. */
+const KEPT_ENTRIES = 5000;
 const NONCE_BYTES = 16;
 /** Heights are asked for again after this long, or a block if that is shorter. */
 const HEIGHTS_LAST_MS = 1000;
@@ -32,8 +38,8 @@ export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "
  * Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
  * It reserves nothing: of two open payments that chose the same entry, one is rejected.
  * One key signs for many addresses, so it spends an entry only once the member has shown what
- * made it. `ownMember` tells the client that its member's word is enough, and an `address` that
- * names a head tells it which head to ask for proofs of.
+ * made it. `ownMember` tells the client that its member's word is enough. Any other client
+ * needs the manifest, which says which head this is. `timeoutMs` is for each `prepare`.
  */
 export class Wallet {
   readonly address: string;
@@ -41,6 +47,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
+  readonly #timeoutMs: number;
   readonly #inside: Inside;
   #isKeyChecked: boolean;
   #heights = { staleAt: -Infinity, head: "", valid_from: 0n, valid_until: 0n };
@@ -53,6 +60,7 @@ export class Wallet {
       asset = 0,
       validBlocks = VALID_BLOCKS,
       ownMember = false,
+      timeoutMs = PREPARE_MS,
     } = {},
   ) {
     const fits =
@@ -65,32 +73,35 @@ export class Wallet {
     this.#key = key;
     this.#inside = insideOf(client);
     this.#inside.trust.isOwnMember ||= ownMember;
-    this.#inside.trust.namedHead ??= parseAddress(address).head;
+    this.#timeoutMs = timeoutMs;
     this.#validBlocks = validBlocks;
   }
 
   /**
    * Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
    * A receipt shows every output, so this first saves an entry of the exact sum, with transfers
-   * to the wallet's own address.
+   * to the wallet's own address. If time runs out, the next call goes on from there.
    */
   async prepare(...payouts: Payout[]): Promise<Transfer> {
     const outputs = await this.#inThisHead(payouts.map(outputOf));
     checkOutputs(outputs);
     this.#checkAsset(outputs);
+    const deadline = performance.now() + this.#timeoutMs;
+    await this.#payee(this.address, (await this.#validHeights()).head);
     await this.#checkKey();
-    for (;;) {
-      const coins = await this.#gather(totalOf(outputs));
+    for (let failures = 0; ;) {
+      const coins = await this.#gather(totalOf(outputs), deadline);
       const rest = totalOf(coins) - totalOf(outputs);
       if (coins.length > MAX_INPUTS) {
-        await this.#merge(coins.slice(0, MAX_INPUTS));
+        if (await this.#merge(coins.slice(0, MAX_INPUTS), deadline)) continue;
       } else if (rest === 0n && outputs.at(-1)?.reference.length === 0) {
         return this.#sign(idsOf(coins), outputs);
       } else {
         // With no place for random bytes, only an entry made for it keeps this payment apart.
-        const exact = await this.#merge(coins, rest);
+        const exact = await this.#merge(coins, deadline, rest);
         if (exact !== undefined) return this.#sign([exact], outputs);
       }
+      await sleep(Math.max(0, Math.min(pauseMs(failures++), deadline - performance.now())));
     }
   }
 
@@ -113,13 +124,13 @@ export class Wallet {
   }
 
   /** Saves all but `change` as one entry. Undefined if another payment took one of the coins. */
-  async #merge(coins: Unspent[], change = 0n): Promise<string | undefined> {
+  async #merge(coins: Unspent[], deadline: number, change = 0n): Promise<string | undefined> {
     // The change goes first, so that the next payment takes that and not this one's entry.
     const amounts = [change, totalOf(coins) - change].filter((amount) => amount > 0n);
     const outputs = amounts.map((amount) => this.#back(amount));
     // It pays only this address, so neither a lie nor losing track of it costs anything.
     const merge = await this.#sign(idsOf(coins), outputs);
-    const merged = await this.#inside.deliverOnItsWord(merge);
+    const merged = await this.#inside.deliverOnItsWord(merge, deadline);
     if (merged.outcome === "rejected" && merged.spent_by !== undefined) return undefined;
     if (merged.outcome !== "saved") {
       const message = "merging or splitting entries failed; nothing was paid";
@@ -128,39 +139,42 @@ export class Wallet {
     return merge.outputId(outputs.length - 1);
   }
 
-  async #gather(needs: bigint): Promise<Unspent[]> {
+  /** Entries that cover `needs`, largest first, or else enough for a merge. */
+  async #gather(needs: bigint, deadline: number): Promise<Unspent[]> {
     const coins: Unspent[] = [];
     const unchecked: Unspent[] = [];
     let [has, listed] = [0n, 0n];
-    for await (const coin of this.#client.entries(this.address, { asset: this.asset })) {
+    for await (const coin of this.#inside.entries(this.address, this.asset, deadline)) {
       unchecked.push(coin);
       [has, listed] = [has + coin.amount, listed + coin.amount];
+      if (unchecked.length >= 2 * KEPT_ENTRIES) unchecked.sort(largestFirst).length = KEPT_ENTRIES;
       if (has < needs) continue;
-      for (const it of await this.#proven(unchecked.splice(0))) coins.push(it);
+      for (const it of await this.#proven(unchecked.splice(0), deadline)) coins.push(it);
       has = totalOf(coins);
-      if (has >= needs) break;
+      if (has >= needs || coins.length > MAX_INPUTS) break;
     }
     if (listed < needs) throw new TooLittle(this.address, listed, needs);
-    if (has < needs) {
+    if (has < needs && coins.length <= MAX_INPUTS) {
       throw new Unproven(
         `the member has not shown that the entries it lists are at ${this.address}, so nobody ` +
           "was paid: its history or its main ledger is away, or it lies. Use another, or " +
           "ownMember: true if it is your own",
       );
     }
-    coins.sort((a, b) => Number(b.amount - a.amount));
+    coins.sort(largestFirst);
     let missing = needs;
     const last = coins.findIndex((coin) => (missing -= coin.amount) <= 0n);
-    return coins.slice(0, last + 1);
+    return last < 0 ? coins : coins.slice(0, last + 1);
   }
 
-  async #proven(coins: Unspent[]): Promise<Unspent[]> {
+  async #proven(coins: Unspent[], deadline: number): Promise<Unspent[]> {
     if (this.#inside.trust.isOwnMember) return coins;
-    const made = new Map<string, bigint>();
-    for await (const body of this.#client.origins(this.address, idsOf(coins))) {
-      for (const { id, amount } of entriesMade(body, this.address, this.asset))
-        made.set(id, amount);
-      if (coins.every(({ id }) => made.has(id))) break;
+    const [unshown, made] = [new Set(idsOf(coins)), new Map<string, bigint>()];
+    for await (const body of this.#inside.origins(this.address, idsOf(coins), deadline)) {
+      for (const { id, amount } of entriesMade(body, this.address, this.asset)) {
+        if (unshown.delete(id)) made.set(id, amount);
+      }
+      if (unshown.size === 0) break;
     }
     return coins.filter(({ id, amount }) => made.get(id) === amount);
   }
@@ -173,7 +187,7 @@ export class Wallet {
     // A withdrawal keeps its address, which is refused if it names a head.
     const isAsGiven = (it: Output) => it.to_main_ledger || !parseAddress(it.address).head;
     if (outputs.every(isAsGiven)) return outputs;
-    const head = headId(await this.#client.manifest());
+    const { head } = await this.#validHeights();
     return Promise.all(
       outputs.map(async (it) =>
         isAsGiven(it) ? it : { ...it, address: await this.#payee(it.address, head) },
@@ -192,7 +206,8 @@ export class Wallet {
     try {
       const [shown, { trust }] = [await this.#client.account(address), this.#inside];
       if (!shown.account.record?.rekeys) return false;
-      if (!trust.isOwnMember) await trust.check((it) => verifyAccount(shown, it, address));
+      if (!trust.isOwnMember)
+        await trust.check((it) => verifyAccount(shown, it, address), signedHeaders(shown));
       return true;
     } catch (error) {
       if (error instanceof ApiError && error.code === "forbidden") return false;
@@ -213,7 +228,10 @@ export class Wallet {
   async #validHeights(): Promise<{ head: string; valid_from: bigint; valid_until: bigint }> {
     const now = performance.now();
     if (now < this.#heights.staleAt) return this.#heights;
-    const status = await this.#client.status();
+    const [meant, status] = [this.#inside.trust.meantHead(), await this.#client.status()];
+    if (meant !== undefined && meant !== status.head) {
+      throw new Unproven(`the member is in head ${status.head}, and the manifest is of ${meant}`);
+    }
     // An idle head's own height may be far behind the ledger's.
     const height = Math.max(status.snapshot_height, status.ledger?.final_height ?? 0);
     const valid_from = BigInt(status.snapshot_height);
@@ -223,6 +241,8 @@ export class Wallet {
     return this.#heights;
   }
 }
+
+const largestFirst = (one: Unspent, other: Unspent) => Number(other.amount - one.amount);
 
 function idsOf(coins: Unspent[]): string[] {
   return coins.map((coin) => coin.id);

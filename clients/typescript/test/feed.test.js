@@ -201,8 +201,9 @@ test("every kind of item is proven", async () => {
 
 test("a feed needs the manifest of its head", async (t) => {
   const [bare, named] = [new hw.Client(url, token), hw.addressOf(funds.public, null, head)];
-  assert.deepEqual(await feedOf(bare, named), await feedOf(own, address));
-  await assert.rejects(bare.payments(address, "now"), /no manifest/);
+  const wary = new hw.Client(url, token, { manifest });
+  assert.deepEqual(await feedOf(wary, named), await feedOf(own, address));
+  for (const it of [address, named]) await assert.rejects(bare.payments(it, "now"), /no manifest/);
   // The relay drops the header that names the head.
   const relay = await serve(t, async (path) => [200, await ask(path)]);
   const client = new hw.Client(relay, token, { manifest: { ...manifest, nonce: "07".repeat(32) } });

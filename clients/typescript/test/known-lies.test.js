@@ -1,20 +1,14 @@
 // The forged proofs and lying members of vectors/lies.json.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import * as hw from "headwater-client";
 
-import { ROOT, serve } from "./shared.js";
+import { lies, parsed, told, transferOf, trustOf } from "./known-lies.js";
+import { serve } from "./shared.js";
 
-const lies = JSON.parse(readFileSync(join(ROOT, "vectors/lies.json"), "utf8"));
-const parsed = (parse, json) => (json ? parse(JSON.stringify(json)) : undefined);
-const trustOf = ({ manifest, settled }) => ({
-  manifest: parsed(hw.parseManifest, lies.manifests[manifest]),
-  settled: parsed(hw.parseHeader, settled),
-});
+delete process.env.HEADWATER_MANIFEST;
 
 for (const { name, receipt, account, error, ...known } of lies.proofs) {
   test(`a proof gets its verdict: ${name}`, () => {
@@ -30,24 +24,28 @@ for (const { name, receipt, account, error, ...known } of lies.proofs) {
 }
 
 async function isBelieved(client, { submit, payments }) {
-  if (submit) {
-    const transfer = hw.Transfer.fromBytes(Buffer.from(submit.bytes, "hex"));
-    return (await client.submit(transfer.forHead(submit.head ?? undefined))).final;
-  }
+  if (submit) return (await client.submit(transferOf({ submit }))).final;
   return (await client.payments(payments.address, null)).payments.length > 0;
 }
 
-for (const { name, replies, is_believed, ...known } of lies.members) {
-  test(`a member is believed only with proof: ${name}`, async (t) => {
-    const url = await serve(t, (target) => {
-      const reply = replies[target.split("?")[0]];
-      return reply ? [200, reply.json ?? Buffer.from(reply.bytes, "hex")] : [404, ""];
-    });
-    const client = new hw.Client(url, "token", trustOf(known));
-    const outcome = await isBelieved(client, known).catch((error) => {
-      if (is_believed || !(error instanceof hw.HeadwaterError)) throw error;
+for (const it of lies.members) {
+  test(`a member is believed only with proof: ${it.name}`, async (t) => {
+    const client = new hw.Client(await serve(t, (path) => told(it, path)), "token", trustOf(it));
+    const outcome = await isBelieved(client, it).catch((error) => {
+      if (it.is_believed || !(error instanceof hw.HeadwaterError)) throw error;
       return false;
     });
-    assert.equal(outcome, is_believed);
+    assert.equal(outcome, it.is_believed);
+  });
+}
+
+for (const it of lies.members.filter(({ is_believed }) => is_believed)) {
+  test(`a rate limit only slows a proof: ${it.name}`, async (t) => {
+    let reads = 0;
+    const limited = [429, { error: { code: "rate_limited", message: "" } }];
+    const url = await serve(t, (path, body) =>
+      !body.length && ++reads % 2 ? limited : told(it, path),
+    );
+    assert.ok(await isBelieved(new hw.Client(url, "token", trustOf(it)), it));
   });
 }

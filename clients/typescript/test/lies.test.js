@@ -98,8 +98,10 @@ for (const { name, is_paid, says, history, receipt } of cases("lies.json")) {
 
 test("true rejections are proven", async (t) => {
   // Later payments must leave its input alone.
-  const late = hw.Transfer.sign({ ...(await prepare(20)).body, inputs: ["07".repeat(32)] }, key);
-  await outlast(late);
+  const made = hw.Transfer.sign({ ...(await prepare(20)).body, inputs: ["07".repeat(32)] }, key);
+  await outlast(made);
+  assert.equal((await wary().submit(made)).code, "unproven");
+  const late = made.forHead(hw.headId(manifest));
   assert.equal((await wary().deliver(late)).code, "expired");
   assert.equal((await wary().submit(late)).code, "expired");
   // Its own head may have saved it. The relay drops the header that names that.
@@ -113,15 +115,12 @@ test("true rejections are proven", async (t) => {
 
 test("only the caller says whom to believe", async (t) => {
   const [[made], head] = [await pay(), hw.headId(manifest)];
-  const naming = (it) => ({ address: hw.addressOf(key.public, undefined, it) });
-  const [one, other] = [new hw.Client(url, token), new hw.Client(url, token)];
-  assert.match((await one.deliver(made)).last.message, /no manifest/);
-  new hw.Wallet(one, key, naming(head));
-  assert.equal((await one.deliver(made)).outcome, "saved");
-  new hw.Wallet(other, key, naming("07".repeat(32)));
-  assert.match((await other.deliver(made)).last.message, /not in the head/);
-  new hw.Wallet(other, key, { ownMember: true });
-  assert.equal((await other.deliver(made)).outcome, "saved");
+  const bare = new hw.Client(url, token);
+  const named = new hw.Wallet(bare, key, { address: hw.addressOf(key.public, undefined, head) });
+  assert.match((await bare.deliver(made)).last.message, /no manifest/);
+  await assert.rejects(named.prepare({ amount: 1n, address: named.address }), /no manifest/);
+  new hw.Wallet(bare, key, { ownMember: true });
+  assert.equal((await bare.deliver(made)).outcome, "saved");
   const elsewhere = wary(url, { manifest: { ...manifest, nonce: "07".repeat(32) } });
   for (const transfer of [made, made.forHead(undefined)]) {
     assert.equal((await elsewhere.deliver(transfer)).outcome, "undecided");

@@ -81,7 +81,7 @@ test("each id is paid once, and listed", async () => {
 
 test("new money comes by cursor and by signed webhook", async () => {
   const { next } = await service.incoming("now");
-  const client = new hw.Client(other.url, other.token);
+  const client = new hw.Client(other.url, other.token, { ownMember: true });
   const payer = new hw.Wallet(client, await hw.SecretKey.fromFile(other.key_file));
   await client.deliver(await payer.prepare({ amount: 9n, address: own.address }));
   const { payments } = await service.incoming(next, { waitMs: 60_000 });

@@ -76,6 +76,11 @@ impl Client {
         Self { given: Some(Instant::now()), ..self.clone() }
     }
 
+    /// A client whose reads do not wait out their token's rate limit.
+    pub fn failing_at_rate_limits(&self) -> Self {
+        Self { nodes: Arc::new(self.nodes.failing_at_rate_limits()), ..self.clone() }
+    }
+
     pub fn asset(&self) -> Asset {
         self.asset
     }
@@ -127,7 +132,8 @@ impl Client {
     }
 
     pub async fn newest_manifest(&self) -> Result<crate::ShownManifest, Error> {
-        let newest: Manifest = self.json(self.get("/v1/manifest/newest")).await?;
+        let newest: Manifest =
+            self.json_within(self.get("/v1/manifest/newest"), sizes::MANIFEST).await?;
         newest.check().map_err(|it| Error::BadReply(it.to_string()))?;
         Ok(crate::ShownManifest(newest))
     }
@@ -140,7 +146,7 @@ impl Client {
 
     /// The manifest and the member's best certificate, saved or not.
     pub async fn exit_kit(&self) -> Result<ExitKit, Error> {
-        self.json(self.get("/v1/exit-kit")).await
+        self.json_within(self.get("/v1/exit-kit"), sizes::EXIT_KIT).await
     }
 
     /// A saved snapshot's number, at or past all that the member had signed.
@@ -179,9 +185,13 @@ impl Client {
         transfer: &[u8],
         wait: Duration,
     ) -> Result<Fetched<(Answer, Duration)>, Error> {
-        self.refuse_far_heights(transfer).await?;
+        self.refuse_far_heights([transfer]).await?;
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
-        let request = waiting(self.post("/v1/transfers"), wait_ms)
+        // In any other head than the manifest's it could be saved, and never be proven.
+        let is_checked = self.head.is_none() && !self.trust.is_believed();
+        let known = is_checked.then(|| self.trust.manifest().ok()).flatten();
+        let meant = known.map(|it| self.for_head(it.head_id()));
+        let request = waiting(meant.as_ref().unwrap_or(self).post("/v1/transfers"), wait_ms)
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
@@ -550,7 +560,15 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        Ok(self.nodes.fetch(request, sizes::PLAIN, from_json, |_| None).await?.reply)
+        self.json_within(request, sizes::PLAIN).await
+    }
+
+    async fn json_within<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        most_bytes: usize,
+    ) -> Result<T, Error> {
+        Ok(self.nodes.fetch(request, most_bytes, from_json, |_| None).await?.reply)
     }
 
     /// Another node may have the history that this one lacks.
@@ -571,8 +589,14 @@ impl Client {
     ) -> Result<Payments, Error> {
         let request = waiting(self.get_in_asset(path), query.wait_ms).query(query);
         let has_moved = |page: &Payments| page.caught_up || Some(&page.next) != query.from.as_ref();
-        let page = self.page(request, sizes::PAYMENTS, from_json, has_moved).await?;
-        self.proven_page(party, query, page).await
+        let page = self.nodes.fetch(request, sizes::PAYMENTS, from_json, |_| None).await?;
+        let is_stuck = !has_moved(&page.reply);
+        let proven = self.proven_page(party, query, page.reply).await;
+        // Another node may have been asked for the proof.
+        if is_stuck || proven.is_err() {
+            self.nodes.leave(&page.from);
+        }
+        proven
     }
 
     /// A node that is cut off gives empty pages without end, so the next is asked after one.

@@ -16,7 +16,7 @@ use crate::{Client, Error};
 const PAGE_TIME: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// The page, or its start if that took long.
+    /// The page, or its start if that took long or a request has failed for now.
     pub(crate) async fn proven_page(
         &self,
         party: Party,
@@ -27,12 +27,7 @@ impl Client {
             return Ok(page);
         }
         let member = self.for_head(self.trust.manifest()?.head_id());
-        let proven = Box::pin(member.check_page(party, query, page)).await;
-        proven.inspect_err(|error| {
-            if matches!(error, Error::Unproven(_)) {
-                self.move_on();
-            }
-        })
+        Box::pin(member.check_page(party, query, page)).await
     }
 
     async fn check_page(
@@ -57,12 +52,13 @@ impl Client {
         let (deadline, mut done) = (Instant::now() + PAGE_TIME, 0);
         for listed in listed.chunk_by(|a, b| a.snapshot == b.snapshot) {
             if done > 0 && Instant::now() > deadline {
-                page.payments.truncate(done);
-                (page.next, page.caught_up) = (page.payments[done - 1].cursor.clone(), false);
                 break;
             }
             let number = listed[0].snapshot;
-            let (round, manifest) = self.saved_round(number).await?;
+            let (round, manifest) = match self.saved_round(number).await {
+                Err(error) if done > 0 && error.is_transient() => break,
+                round => round?,
+            };
             let mut real = Vec::from_iter(lens.movements(&round, party));
             real.retain(|it| (first..end).contains(&it.cursor));
             if !query.sub_accounts && !is_sub_account {
@@ -72,6 +68,10 @@ impl Client {
             let is_true = real.eq(listed.iter().cloned());
             require(is_true, format!("those are not the payments of snapshot {number}"))?;
             done += listed.len();
+        }
+        if done < page.payments.len() {
+            page.payments.truncate(done);
+            (page.next, page.caught_up) = (page.payments[done - 1].cursor.clone(), false);
         }
         Ok(page)
     }

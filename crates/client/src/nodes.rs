@@ -9,8 +9,9 @@ use bytes::Bytes;
 use headwater_api::{CLOCK_HEADER, Clock, ErrorBody, ErrorCode, GIVEN_HEADER, READ_BUFFER_BYTES};
 use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
+use headwater_http::retry::Backoff;
 use headwater_http::websocket::{self, Socket};
-use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
+use headwater_http::{Endpoint, Endpoints, Progress, ReadError, ServiceUrl};
 use reqwest::header::{CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout_at};
@@ -25,6 +26,8 @@ pub const GRACE: Duration = Duration::from_secs(1);
 /// A clock is read at some moment of a round trip. Up to this, the last moment is assumed, or an
 /// order that follows another's answer at once could seem the older one.
 const USUAL_TRIP: Duration = Duration::from_millis(100);
+/// A token's allowance is whole again after a second.
+const LONGEST_LIMITED_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Nodes {
@@ -33,6 +36,8 @@ pub struct Nodes {
     only: Option<Arc<Endpoint>>,
     /// Builds requests, and sends none.
     drafts: reqwest::Client,
+    /// How long a read waits for its token's rate limit.
+    limit_patience: Duration,
 }
 
 #[derive(Clone)]
@@ -54,7 +59,12 @@ enum Miss<T> {
 impl Nodes {
     pub fn new(urls: ServiceUrl, ca_file: Option<&Path>) -> anyhow::Result<Self> {
         let drafts = headwater_http::client_builder(ANY_NODE, None)?.build()?;
-        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, only: None, drafts })
+        let endpoints = Endpoints::new(urls, ca_file)?;
+        Ok(Self { endpoints, only: None, drafts, limit_patience: REPLY_TIMEOUT })
+    }
+
+    pub fn failing_at_rate_limits(&self) -> Self {
+        Self { limit_patience: Duration::ZERO, ..self.clone() }
     }
 
     /// Keeps to the node that the next call would try first.
@@ -130,7 +140,7 @@ impl Nodes {
     }
 
     /// Reads a reply of at most `most_bytes`. One that `falls_short` is given only if no other
-    /// node does better.
+    /// node does better. A read waits out a rate limit, as it may be one of many that belong together.
     pub async fn fetch<T>(
         &self,
         request: RequestBuilder,
@@ -138,15 +148,26 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
         falls_short: fn(&T) -> Option<Cause>,
     ) -> Result<Fetched<T>, Error> {
+        let progress = &Progress::default();
         let read = |node, response| async move {
-            let body = Node::read(&node, response, most_bytes).await?;
+            let body = Node::read_with(&node, progress, response, most_bytes).await?;
             let reply = parse(&body).map_err(Error::BadReply)?;
             match falls_short(&reply) {
                 Some(cause) => Err(Miss::Short((reply, node), cause)),
                 None => Ok(reply),
             }
         };
-        self.exchange(request, read, None).await
+        let (mut request, mut backoff) = (built(request)?, Backoff::new(LONGEST_LIMITED_PAUSE));
+        let (wait, began) = (take_wait(&mut request), Instant::now());
+        loop {
+            let fetched = self.exchange(&request, (wait, progress), read, None).await;
+            let code = fetched.as_ref().err().and_then(Error::code);
+            let may_wait = request.method() == Method::GET && began.elapsed() < self.limit_patience;
+            if !may_wait || code != Some(ErrorCode::RateLimited) {
+                return fetched;
+            }
+            backoff.wait().await;
+        }
     }
 
     /// The same for an order to a wallet. Every try is noted in `holders`.
@@ -156,11 +177,15 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
         holders: &Holders,
     ) -> Result<Fetched<T>, Error> {
+        let progress = &Progress::default();
         let read = |node, response| async move {
-            let body = Node::read(&node, response, sizes::PAYMENTS).await?;
+            let body = Node::read_with(&node, progress, response, sizes::PAYMENTS).await?;
             Ok(parse(&body).map_err(Error::BadReply)?)
         };
-        self.exchange(request, read, Some(holders)).await.map_err(|it| holders.for_all_tries(it))
+        let mut request = built(request)?;
+        let times = (take_wait(&mut request), progress);
+        let fetched = self.exchange(&request, times, read, Some(holders)).await;
+        fetched.map_err(|it| holders.for_all_tries(it))
     }
 
     /// Sends one copy to one node. Of two, the slower could undo a later order.
@@ -170,7 +195,7 @@ impl Nodes {
         parse: fn(&[u8]) -> Result<T, String>,
         given: Instant,
     ) -> Result<T, Error> {
-        let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
+        let request = built(request)?;
         let reply = self.send_once(&*self.first().await, &request, Some(given)).await?;
         parse(&reply).map_err(Error::BadReply)
     }
@@ -181,7 +206,7 @@ impl Nodes {
         request: RequestBuilder,
         parse: fn(&[u8]) -> Result<T, String>,
     ) -> Result<T, Error> {
-        let request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
+        let request = built(request)?;
         let first = self.first().await;
         let mut outcome = self.send_once(&first, &request, None).await;
         for next in
@@ -218,19 +243,20 @@ impl Nodes {
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
             Ok(accepted.map_err(|error| Node::broken(&node, error.into()))?)
         };
-        Ok(self.exchange(websocket::request(request), accept, None).await?.reply)
+        let (request, times) =
+            (built(websocket::request(request))?, (Duration::ZERO, &Progress::default()));
+        Ok(self.exchange(&request, times, accept, None).await?.reply)
     }
 
     /// `read` takes a successful response.
     async fn exchange<T, F: Future<Output = Result<T, Miss<T>>>>(
         &self,
-        request: RequestBuilder,
+        request: &Request,
+        times: (Duration, &Progress),
         read: impl Fn(Node, Response) -> F,
         holders: Option<&Holders>,
     ) -> Result<Fetched<T>, Error> {
-        let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
-        let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
-        let (request, read, open) = (&request, &read, &AtomicUsize::new(0));
+        let (read, open) = (&read, &AtomicUsize::new(0));
         let attempt = |endpoint| async move {
             let node = Node(endpoint);
             open.fetch_add(1, Relaxed);
@@ -245,8 +271,8 @@ impl Nodes {
             Ok((reply?, node))
         };
         let answer = match &self.only {
-            Some(only) => only.ask_alone(wait, attempt, Miss::<T>::cause).await,
-            None => self.endpoints.ask(wait, attempt, Miss::<T>::cause).await,
+            Some(only) => only.ask_alone(times, attempt, Miss::<T>::cause).await,
+            None => self.endpoints.ask_with_progress(times, attempt, Miss::<T>::cause).await,
         };
         match answer {
             Some(Ok((reply, from)) | Err(Miss::Short((reply, from), _))) => {
@@ -329,7 +355,16 @@ impl Node {
     }
 
     async fn read(&self, response: Response, most_bytes: usize) -> Result<Bytes, Error> {
-        read_reply(response, most_bytes).await.map_err(|error| match error {
+        self.read_with(&Progress::default(), response, most_bytes).await
+    }
+
+    async fn read_with(
+        &self,
+        progress: &Progress,
+        response: Response,
+        most_bytes: usize,
+    ) -> Result<Bytes, Error> {
+        progress.read(response, most_bytes).await.map_err(|error| match error {
             ReadError::TooLong => Error::BadReply(format!("it is over {most_bytes} bytes")),
             ReadError::Broken(error) => self.broken(error),
         })
@@ -354,6 +389,15 @@ impl Node {
         }
         Error::Unreachable { url: self.0.to_string(), cause }
     }
+}
+
+fn built(request: RequestBuilder) -> Result<Request, Error> {
+    request.build().map_err(|error| Error::Setup(error.to_string()))
+}
+
+/// How long the server may hold the request.
+fn take_wait(request: &mut Request) -> Duration {
+    request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT)
 }
 
 fn is_a_proxys_failure(status: StatusCode) -> bool {

@@ -63,6 +63,10 @@ impl Client {
                 let is_rival = by != id && taken.iter().any(|it| body.inputs.contains(it));
                 require(is_rival, format!("transfer {by} does not stand in its way"))
             }
+            // Every head but its own can show that it has never saved it.
+            (_, Some(_)) if self.head.is_none() => {
+                Err(lack("another head may have saved it: name its own with `for_head`"))
+            }
             (_, Some(body)) => member.never_saved(&body).await,
         }
     }
@@ -78,7 +82,13 @@ impl Client {
     async fn never_saved(&self, body: &Body) -> Result<(), Error> {
         let (status, id) = (self.status().await?.member, Hash(body.id().0));
         let (first, last) = (body.valid_from.unwrap_or(0), body.valid_until.unwrap_or(u64::MAX));
-        let settled = self.trust.settled.as_ref().filter(|it| Some(it.head) == self.head);
+        let manifest = self.trust.manifest()?;
+        // After a stay the head goes on, and can still save it.
+        let is_end = |last: &&Header| {
+            last.head == manifest.head_id()
+                && manifest.stays().all(|(_, it)| it.after.number < last.number)
+        };
+        let settled = self.trust.settled.as_deref().filter(is_end);
         if settled.is_none() && status.snapshot_height <= last {
             let has_ended = status.condition.has_ended();
             let advice = if has_ended { "Give the client the `settled` header" } else { CANCEL };

@@ -1,14 +1,21 @@
 //! The most that an honest reply can be. Any node may lie, so no more is read.
 
 use headwater_api::MAX_LIMIT;
-use headwater_format::limits::{MAX_MEMBERS, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
+use headwater_format::limits::{
+    MAX_ASSETS, MAX_EDITIONS, MAX_MEMBERS, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES,
+};
 
 /// In JSON, with 16 signatures and full lists of withdrawals and deposits.
 const CERTIFICATE: usize = 64 << 10;
 /// What a round applied. Its debits can be as long as its transfers, and its ids are far shorter.
 const ROUND: usize = 4 * MAX_MEMBERS * MAX_PARCEL_BYTES;
+/// One manifest in JSON. A member has three keys and three proofs, and may be among the founders.
+const EDITION: usize = MAX_MEMBERS * (2 * (4 * 32 + 3 * 64) + 128) + MAX_ASSETS * 256 + 1024;
 
-/// An error, a status, an exit kit, a receipt, or a page of entries or accounts.
+/// With all earlier ones.
+pub const MANIFEST: usize = MAX_EDITIONS as usize * EDITION;
+pub const EXIT_KIT: usize = MANIFEST + CERTIFICATE;
+/// An error, a status, a receipt, or a page of entries, offers or accounts.
 pub const PLAIN: usize = 1 << 20;
 /// A page of a feed, which stops at 10,000 addresses, inputs and outputs. Or a wallet's reply.
 pub const PAYMENTS: usize = 16 << 20;

@@ -12,10 +12,13 @@ use headwater_http::retry::advised;
 use headwater_http::websocket::{Message, Socket};
 use reqwest::Method;
 
-use crate::trust::Trust;
 use crate::{Client, Error};
 
-pub struct StreamSender(SplitSink<Socket, Message>, Trust);
+pub struct StreamSender {
+    frames: SplitSink<Socket, Message>,
+    client: Client,
+    checks_heights: bool,
+}
 
 pub struct StreamReceiver {
     frames: SplitStream<Socket>,
@@ -38,7 +41,7 @@ impl Client {
         self.open_stream(false).await
     }
 
-    /// The same, for one who calls [`StreamReceiver::take_proof`].
+    /// The same for a wallet, which checks heights itself and calls [`StreamReceiver::take_proof`].
     pub async fn stream_with_proofs(&self) -> Result<(StreamSender, StreamReceiver), Error> {
         self.open_stream(true).await
     }
@@ -48,24 +51,36 @@ impl Client {
         let request = self.request(Method::GET, "/v1/stream").query(&query);
         let (sink, frames) = self.nodes.open_socket(request).await?.split();
         let receiver = StreamReceiver { frames, coming: <_>::default(), last: <_>::default() };
-        Ok((StreamSender(sink, self.trust.clone()), receiver))
+        Ok((StreamSender { frames: sink, client: self.clone(), checks_heights: !proofs }, receiver))
     }
 }
 
 impl StreamSender {
     /// Sends encoded transfers at once, in order, each with a tag that its answers will carry.
-    /// It needs [`Client::on_its_word`].
+    /// It needs [`Client::on_its_word`]. After [`Error::FarHeight`] it has sent none of them.
     pub async fn submit(&mut self, transfers: &[(u64, impl AsRef<[u8]>)]) -> Result<(), Error> {
-        self.1.require_believed("the answers on a WebSocket")?;
-        for frame in submit_frames(transfers) {
-            self.0.feed(Message::Binary(frame)).await.map_err(broken)?;
+        if self.checks_heights {
+            let each = Vec::from_iter(transfers.iter().map(|it| it.1.as_ref()));
+            self.client.refuse_far_heights(each).await?;
         }
-        self.0.flush().await.map_err(broken)
+        self.submit_with_any_heights(transfers).await
+    }
+
+    /// For a caller that has checked the heights itself.
+    pub async fn submit_with_any_heights(
+        &mut self,
+        transfers: &[(u64, impl AsRef<[u8]>)],
+    ) -> Result<(), Error> {
+        self.client.trust.require_believed("the answers on a WebSocket")?;
+        for frame in submit_frames(transfers) {
+            self.frames.feed(Message::Binary(frame)).await.map_err(broken)?;
+        }
+        self.frames.flush().await.map_err(broken)
     }
 
     /// Asks for saved snapshots. A connection takes this once.
     pub async fn follow(&mut self, follow: Follow) -> Result<(), Error> {
-        self.0.send(Message::Binary(follow.frame())).await.map_err(broken)
+        self.frames.send(Message::Binary(follow.frame())).await.map_err(broken)
     }
 }
 

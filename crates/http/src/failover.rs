@@ -3,14 +3,15 @@
 //! The request must be safe to repeat. An endpoint that is slow keeps its request, and the next is
 //! asked as well. So a slow link never carries a reply twice, and one that hangs hides no other.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::endpoints::LookUps;
-use crate::{Endpoint, Endpoints, names};
+use crate::{Endpoint, Endpoints, Progress, names};
 
 /// On top of any wait that the request asks for.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,15 +57,22 @@ fn is_good<T, E>(result: &Result<T, E>, cause_of: impl Fn(&E) -> Cause) -> bool 
 }
 
 impl Endpoint {
-    /// Like [`Endpoints::ask`], with no other to turn to.
+    /// Like [`Endpoints::ask_with_progress`], with no other to turn to.
     pub async fn ask_alone<T, E, F: Future<Output = Result<T, E>>>(
         &self,
-        wait: Duration,
+        (wait, progress): (Duration, &Progress),
         attempt: impl Fn(Arc<Endpoint>) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
-        let asking = self.ask(wait, attempt, |result| is_good(result, &cause_of));
-        timeout(wait + REPLY_TIMEOUT, asking).await.ok()
+        let mut asking = pin!(self.ask(wait, attempt, |result| is_good(result, &cause_of)));
+        let mut deadline = Instant::now() + wait + REPLY_TIMEOUT;
+        while Instant::now() < deadline {
+            match timeout_at(deadline, &mut asking).await {
+                Ok(result) => return Some(result),
+                Err(_) => deadline = progress.until(),
+            }
+        }
+        None
     }
 }
 
@@ -74,6 +82,16 @@ impl Endpoints {
     pub async fn ask<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         wait: Duration,
+        attempt: impl Fn(Arc<Endpoint>) -> F,
+        cause_of: impl Fn(&E) -> Cause,
+    ) -> Option<Result<T, E>> {
+        self.ask_with_progress((wait, &Progress::default()), attempt, cause_of).await
+    }
+
+    /// The same for a reply that may be long. It goes on while `attempt` reads with `progress`.
+    pub async fn ask_with_progress<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        (wait, progress): (Duration, &Progress),
         attempt: impl Fn(Arc<Endpoint>) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
@@ -91,7 +109,9 @@ impl Endpoints {
             let untried = self.all().into_iter().find(is_untried);
             let in_all = failure.as_ref().map_or(REPLY_TIMEOUT, |it| cause_of(it).patience());
             let deadline = match (busy.is_empty(), self.look_ups()) {
-                (false, _) | (_, LookUps::First) => last_chance.max(began + wait + in_all),
+                (false, _) | (_, LookUps::First) => {
+                    last_chance.max(began + wait + in_all).max(progress.until())
+                }
                 (true, LookUps::Again) => began + names::PATIENCE,
                 (true, LookUps::Done) => began,
             };
@@ -186,6 +206,35 @@ mod tests {
         let servers = [(0, Some(Cause::Server)), (99, None), (3, None)];
         assert_eq!(outcome(ask(&servers).await), (Some(Ok(2)), 2));
         assert_eq!(outcome(ask(&[(99, None), (99, None)]).await), (None, 0));
+    }
+
+    /// Of a reply that comes in 100 pieces, one a second, but for a `pause` in the middle.
+    async fn is_read(is_alone: bool, piece_bytes: usize, pause_s: u64) -> bool {
+        let (endpoints, progress) =
+            (Endpoints::new("http://127.0.0.1", None).unwrap(), Progress::default());
+        let attempt = async |_| {
+            let pieces = futures_util::stream::iter(0..100).then(move |at| async move {
+                sleep(Duration::from_secs(if at == 50 { pause_s } else { 1 })).await;
+                let piece = bytes::Bytes::from(vec![0; piece_bytes]);
+                Ok::<_, std::io::Error>(hyper::body::Frame::data(piece))
+            });
+            let body = reqwest::Body::wrap(http_body_util::StreamBody::new(pieces));
+            progress.read(hyper::Response::new(body).into(), usize::MAX).await
+        };
+        let (times, cause_of) = ((Duration::ZERO, &progress), |_: &_| Cause::Connection);
+        match is_alone {
+            true => endpoints.first().await.ask_alone(times, attempt, cause_of).await.is_some(),
+            false => endpoints.ask_with_progress(times, attempt, cause_of).await.is_some(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_is_given_up_only_when_it_stops_or_hardly_moves() {
+        for is_alone in [false, true] {
+            assert!(is_read(is_alone, 125_000, 20).await);
+            assert!(!is_read(is_alone, 125_000, 40).await);
+            assert!(!is_read(is_alone, 100, 1).await);
+        }
     }
 
     #[tokio::test(start_paused = true)]

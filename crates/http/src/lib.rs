@@ -40,7 +40,7 @@ pub use names::look_up;
 pub use pages::{Endless, Pages};
 pub use pool::{Pool, Share};
 pub use ports::may_listen;
-pub use reply::{ReadError, read_reply};
+pub use reply::{Progress, ReadError, read_reply};
 pub use seal::Seal;
 pub use server::{Server, raise_open_file_limit};
 pub use supervisor::{listen_for_hangups, on_hangup};

@@ -65,7 +65,8 @@ impl Head {
         check_name(&name)?;
         let (token, ca_file) =
             (Token::read(&folder.join(token_file))?, ca_file.map(|it| folder.join(it)));
-        Ok(Self { name, client: Client::new(&url, token.secret(), ca_file.as_deref())? })
+        let client = Client::new(&url, token.secret(), ca_file.as_deref())?;
+        Ok(Self { name, client: client.failing_at_rate_limits() })
     }
 
     pub async fn ask(&self) -> News {

@@ -1,5 +1,6 @@
 """One request and its reply, to a member or to a wallet service."""
 
+import hashlib
 import math
 import os
 import random
@@ -13,11 +14,12 @@ from pydantic import ValidationError
 
 from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
-from .nodes import Nodes, Request
+from .nodes import MOST_REPLY_BYTES, Nodes, Request
 from .replies import Answer, ErrorBody, Problem
 
 _Reply = TypeVar("_Reply", bound=Model)
 _Cursor = TypeVar("_Cursor")
+_Read = TypeVar("_Read")
 Query = dict[str, str | int | None]
 
 
@@ -58,6 +60,7 @@ def call(
     deadline: float = math.inf,
     misses: list[HeadwaterError] | None = None,
     is_for_it: Callable[[_Reply], bool] | None = None,
+    most_bytes: int = MOST_REPLY_BYTES,
 ) -> _Reply:
     """No node is asked to wait past `deadline`, which is on the monotonic clock.
 
@@ -75,10 +78,10 @@ def call(
     headers |= {} if as_of is None else {"Headwater-As-Of": str(as_of)}
     target = path + (f"?{urlencode(given)}" if given else "")
     method = method or ("GET" if body is None else "POST")
-    request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline)
+    request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline, most_bytes)
     try:
-        return nodes.request(
-            request, partial(_read, reply, is_for_it), [] if misses is None else misses
+        return _send(
+            nodes, request, partial(_read, reply, is_for_it), [] if misses is None else misses
         )
     except _LacksHistory as lack:
         return cast(_Reply, lack.answer)
@@ -91,7 +94,28 @@ def call_for_bytes(nodes: Nodes, target: str, head: str, most_bytes: int) -> byt
         return data
 
     request = Request("GET", target, {"Headwater-Head": head}, None, 0, math.inf, most_bytes)
-    return nodes.request(request, read, [])
+    return _send(nodes, request, read, [])
+
+
+def _send(
+    nodes: Nodes,
+    request: Request,
+    read: Callable[[int, bytes], _Read],
+    misses: list[HeadwaterError],
+) -> _Read:
+    """A read waits out a rate limit, as it may be one of many that belong together."""
+    end, pauses = min(request.deadline, time.monotonic() + nodes.timeout_s), pauses_s()
+    while True:
+        try:
+            return nodes.request(request, read, misses)
+        except ApiError as error:
+            may_wait, pause_s = (
+                request.method == "GET" and error.code == "rate_limited",
+                next(pauses),
+            )
+            if not may_wait or time.monotonic() + pause_s >= end:
+                raise
+        time.sleep(pause_s)
 
 
 class _LacksHistory(ApiError):
@@ -131,10 +155,16 @@ def _read(
 
 def unless_circular(seen: set[object], cursor: _Cursor) -> _Cursor:
     """Notes a list's next cursor in `seen`. A list that comes back to one would never end."""
-    if cursor in seen:
+    # A cursor can be long, so only its hash is kept.
+    if (mark := hashlib.sha256(repr(cursor).encode()).digest()) in seen:
         raise Unreachable("its list never ends, as it leads back to an earlier page")
-    seen.add(cursor)
+    seen.add(mark)
     return cursor
+
+
+def require_time(deadline: float, what: str) -> None:
+    if time.monotonic() > deadline:
+        raise Unreachable(f"time is up, and {what}")
 
 
 def leave_if_stuck(nodes: Nodes, cursor: str | None, next_cursor: str, caught_up: bool) -> None:

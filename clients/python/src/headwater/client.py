@@ -4,6 +4,7 @@ import math
 import os
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from .accounts import AccountReceipt
@@ -16,6 +17,7 @@ from .calls import (
     for_all_tries,
     leave_if_stuck,
     pauses_s,
+    require_time,
     segment,
     unless_circular,
 )
@@ -174,24 +176,39 @@ class Client(Connected):
 
     def entries(self, address: str, *, asset: int = 0) -> Iterator[Unspent]:
         """Oldest first. Each page that this reads is true of its own snapshot."""
+        return self._entries(address, asset, math.inf)
+
+    def _entries(self, address: str, asset: int, deadline: float) -> Iterator[Unspent]:
         after, seen = None, set[object]()
         while True:
-            page = self.entries_page(address, after, asset=asset)
+            require_time(deadline, "the member's list of entries has not ended")
+            page = self._entries_page(address, after, asset, deadline)
             yield from page.entries
             if (after := unless_circular(seen, page.next)) is None:
                 return
 
     def entries_page(self, address: str, after: str | None = None, *, asset: int = 0) -> Entries:
+        return self._entries_page(address, after, asset, math.inf)
+
+    def _entries_page(
+        self, address: str, after: str | None, asset: int, deadline: float
+    ) -> Entries:
+        path = f"/v1/addresses/{Address(address)}/entries"
         query: Query = {"after": after, "limit": _PAGE_ITEMS, "asset": asset}
-        return call(self._nodes, Entries, f"/v1/addresses/{Address(address)}/entries", query)
+        return call(self._nodes, Entries, path, query, deadline=deadline)
 
     def origins(self, address: str, entries: Sequence[str]) -> Iterator[bytes]:
         """The encoded bodies that made these entries, as far as the member still has them."""
+        return self._origins(address, entries, math.inf)
+
+    def _origins(self, address: str, entries: Sequence[str], deadline: float) -> Iterator[bytes]:
         path = f"/v1/addresses/{Address(address)}/origins"
         for at in range(0, len(entries), _NAMED_ORIGINS):
             named, before = ",".join(entries[at : at + _NAMED_ORIGINS]), None
             while True:
-                page = call(self._nodes, Origins, path, {"entries": named, "before": before})
+                require_time(deadline, "the member has not shown what made its entries")
+                query: Query = {"entries": named, "before": before}
+                page = call(self._nodes, Origins, path, query, deadline=deadline)
                 yield from page.bodies
                 if not page.before or page.before >= (before or math.inf):
                     break
@@ -248,11 +265,11 @@ class Client(Connected):
     ) -> None:
         if self._trust.is_own_member or not answer.final:
             return
-        head, body = (transfer.head, transfer.body) if transfer else (None, None)
+        head, sent = (transfer.head, transfer.to_bytes()) if transfer else (None, None)
         evidence = None
         try:
             evidence = Evidence(self._nodes, self._trust, head, deadline)
-            evidence.prove(answer, transfer_id, body)
+            evidence.prove(answer, transfer_id, sent)
         # A made-up proof can fail in an encoder too.
         except Exception as cause:
             said = answer.outcome + (f" ({answer.code})" if answer.code else "")
@@ -265,13 +282,18 @@ class Client(Connected):
     def _submit(
         self, transfer: Transfer, wait_ms: int, deadline: float, misses: list[HeadwaterError]
     ) -> Answer:
+        head = transfer.head
+        # In any other head than the manifest's it could be saved, and never be proven.
+        if head is None and not self._trust.is_own_member:
+            with suppress(Unproven):
+                head = self._trust.head_id
         return call(
             self._nodes,
             Answer,
             "/v1/transfers",
             wait_ms=wait_ms,
             body=transfer.to_bytes(),
-            head=transfer.head,
+            head=head,
             deadline=deadline,
             misses=misses,
             is_for_it=lambda it: it.id in (None, transfer.id),
@@ -294,10 +316,12 @@ class Client(Connected):
         while True:
             began = time.monotonic()
             last: Answer | HeadwaterError
-            least_pause_s = 0.0
+            least_pause_s, source = 0.0, None
             misses: list[HeadwaterError] = []
             try:
                 last = self._submit(transfer, wait_ms, deadline, misses)
+                # Another node may be asked for the proof.
+                source = self._nodes.last_used
                 if needs_proof:
                     self._prove(last, transfer_id, transfer, deadline)
             except HeadwaterError as error:
@@ -324,7 +348,7 @@ class Client(Connected):
                 wait_ms = min(2 * wait_ms, _LONG_POLL_MS)
             else:
                 # This node may be cut off. The next may be frozen, so its wait is short.
-                self._nodes.move_on()
+                self._nodes.move_on(source)
                 wait_ms = first_wait_ms
             time.sleep(pause_s)
 
@@ -344,8 +368,7 @@ class Client(Connected):
         With `sub_accounts`, the feed covers the account's sub-accounts too. It has one `asset`, or
         all for None, and lists `offers` only if asked. Another firm's member must prove each.
         """
-        trust = self._trust.for_feed_of(Address(address))
-        head = None if self._trust.is_own_member else trust.manifest().head_id
+        head = None if self._trust.is_own_member else self._trust.head_id
         path = f"/v1/addresses/{Address(address)}/payments"
         query: Query = {
             "from": cursor,
@@ -360,7 +383,7 @@ class Client(Connected):
         if head is None:
             return page
         feed = Feed(Address(address), sub_accounts, asset, offers)
-        return feed.proven(self._nodes, trust, cursor, page)
+        return feed.proven(self._nodes, self._trust, cursor, page)
 
     def follow(
         self,

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import wire
 from .address import Address
-from .errors import Invalid, Unproven, require
+from .errors import HeadwaterError, Invalid, Unproven, require
 from .nodes import Nodes
 from .replies import Payment, Payments
 from .rounds import Round, money_inputs, saved_round
@@ -37,11 +37,18 @@ class Feed:
     offers: bool
 
     def proven(self, nodes: Nodes, trust: Trust, cursor: str | None, page: Payments) -> Payments:
-        """The page, or its start if that took long. Raises `Unproven` for any false item."""
+        """The page, or its start if that took long or a request has failed for now.
+
+        Raises `Unproven` for any false item.
+        """
+        # Another node may be asked for the proof.
+        source = nodes.last_used
         try:
             return self._proven(nodes, trust, cursor, page)
-        except Invalid as cause:
-            nodes.move_on()
+        except HeadwaterError as cause:
+            nodes.move_on(source)
+            if not isinstance(cause, Invalid):
+                raise
             raise Unproven(f"the member has not proven its feed: {cause}") from cause
 
     def _proven(self, nodes: Nodes, trust: Trust, cursor: str | None, page: Payments) -> Payments:
@@ -52,10 +59,14 @@ class Feed:
         require(is_rising, "Proof", "its cursors go back, which would repeat payments")
         for number, items in groupby(page.payments, key=lambda it: it.snapshot):
             if done and time.monotonic() > deadline:
-                payments = page.payments[:done]
-                return Payments(payments=payments, next=payments[-1].cursor, caught_up=False)
+                return _start_of(page, done)
+            try:
+                true = self._payments(saved_round(nodes, trust, number))
+            except HeadwaterError as error:
+                if done and error.is_transient:
+                    return _start_of(page, done)
+                raise
             listed = [(_place(it.cursor), it.model_copy(update={"cursor": ""})) for it in items]
-            true = self._payments(saved_round(nodes, trust, number))
             is_true = listed == [it for it in true if first < it[0] <= end]
             require(is_true, "Proof", f"those are not the payments of snapshot {number}")
             done += len(listed)
@@ -155,6 +166,11 @@ class Feed:
             if self.offers and self._has(address):
                 sides = {"address": address, "maker": made.address, "offer": offer}
                 yield at, item | _sum(made) | sides
+
+
+def _start_of(page: Payments, count: int) -> Payments:
+    payments = page.payments[:count]
+    return Payments(payments=payments, next=payments[-1].cursor, caught_up=False)
 
 
 def _place(cursor: str | None) -> _Place:

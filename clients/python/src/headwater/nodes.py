@@ -16,7 +16,7 @@ from urllib3.exceptions import HTTPError
 from urllib3.util import parse_url
 
 from .errors import ApiError, HeadwaterError, Unreachable
-from .pools import Pools
+from .pools import PROGRESS, Pools
 
 _FIRST_PATIENCE_S = 0.25
 # A try that is given up must send all its bytes again, so a long request gets time for them.
@@ -26,7 +26,7 @@ GRACE_S = 1
 # Once one node lacks some history, a slow one gets this long. It may be asking its object store.
 _HISTORY_PATIENCE_S = 6
 # But for a round, the longest honest reply is a page of a feed, which is under a third of this.
-_MOST_REPLY_BYTES = 16 << 20
+MOST_REPLY_BYTES = 16 << 20
 _PIECE_BYTES = 64 << 10
 
 _Reply = TypeVar("_Reply")
@@ -40,7 +40,7 @@ class Request:
     body: bytes | None
     wait_s: float
     deadline: float
-    most_bytes: int = _MOST_REPLY_BYTES
+    most_bytes: int = MOST_REPLY_BYTES
 
 
 class _Rank(IntEnum):
@@ -79,7 +79,7 @@ class Nodes:
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError("a token is one word: the contents of its file")
         self.are_several = len(self._urls) > 1
-        self._current, self._timeout_s = 0, timeout_s
+        self._current, self.timeout_s = 0, timeout_s
         self._headers = {"Authorization": f"Bearer {token}"}
         trust = ssl.create_default_context(cafile=ca_file and os.fspath(ca_file))
         self._pools = {url: Pools(trust) for url in self._urls}
@@ -89,9 +89,14 @@ class Nodes:
         for pools in self._pools.values():
             pools.of_this_process().clear()
 
-    def move_on(self) -> None:
-        """Leaves the node and the connection that this thread asked last."""
-        index = self._used.index
+    @property
+    def last_used(self) -> int:
+        """The node that this thread asked last."""
+        return self._used.index
+
+    def move_on(self, index: int | None = None) -> None:
+        """Leaves that node and its connection, or else the last used."""
+        index = self.last_used if index is None else index
         self._pools[self._urls[index]].renew()
         # Other threads may have left it already.
         if self._current == index:
@@ -101,7 +106,7 @@ class Nodes:
         """Every node by itself, on the same connections."""
         for url in self._urls:
             one = copy.copy(self)
-            one._urls, one.are_several, one._current, one._timeout_s = [url], False, 0, timeout_s
+            one._urls, one.are_several, one._current, one.timeout_s = [url], False, 0, timeout_s
             one._used = _Used()
             yield one
 
@@ -110,7 +115,7 @@ class Nodes:
 
         It goes to the next node only after a node's own refusal, which shows that copy to be over.
         """
-        first, all_nodes = self._current, list(self.each(self._timeout_s))
+        first, all_nodes = self._current, list(self.each(self.timeout_s))
         refusals = []
         for one in all_nodes[first:] + all_nodes[:first]:
             try:
@@ -131,7 +136,7 @@ class Nodes:
         first, count, began = self._current, len(self._urls), time.monotonic()
         order = [(first + step) % count for step in range(count)]
         sending_s = len(request.body or b"") / _SLOW_BYTES_PER_S
-        patience_s = _FIRST_PATIENCE_S + sending_s if self.are_several else self._timeout_s
+        patience_s = _FIRST_PATIENCE_S + sending_s if self.are_several else self.timeout_s
         deadline = max(request.deadline, began) + GRACE_S
         late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         failure: HeadwaterError = late
@@ -143,7 +148,7 @@ class Nodes:
                 timeout_s, self._used.index = min(request.wait_s + patience_s, left_s), index
                 due = time.monotonic() + timeout_s
                 try:
-                    reply = read(*self._send(index, request, timeout_s))
+                    reply = read(*self._send(index, request, timeout_s, deadline))
                 except HeadwaterError as error:
                     misses.append(error)
                     if time.monotonic() >= due:
@@ -160,14 +165,16 @@ class Nodes:
                 if index != first:
                     self._current = index
                 return reply
-            in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self._timeout_s
+            in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self.timeout_s
             is_over = time.monotonic() >= began + request.wait_s + in_all_s
             if is_over or not (slow and self.are_several):
                 raise failure
             order.sort(key=slow.__contains__)
             patience_s *= 2
 
-    def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
+    def _send(
+        self, index: int, request: Request, timeout_s: float, deadline: float
+    ) -> tuple[int, bytes]:
         url, data = self._urls[index], bytearray()
         try:
             with (
@@ -186,6 +193,7 @@ class Nodes:
             ):
                 while piece := response.read1(_PIECE_BYTES):
                     data += piece
+                    PROGRESS.note(len(piece), self.timeout_s, deadline)
                     if len(data) > request.most_bytes:
                         raise Unreachable(f"the reply from {url} is too long: check the URL")
                 return response.status, bytes(data)

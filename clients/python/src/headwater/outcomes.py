@@ -9,12 +9,12 @@ from .calls import call, segment
 from .errors import Invalid, Unproven, require
 from .header import Header
 from .model import Hex32, Model
-from .nodes import GRACE_S, Nodes
+from .nodes import GRACE_S, MOST_REPLY_BYTES, Nodes
 from .proofs import Certificate
-from .receipt import Receipt
+from .receipt import RECEIPT_BYTES, Receipt
 from .replies import Answer
 from .status import Status
-from .transfer import Body
+from .transfer import Body, Transfer
 from .trust import Trust
 
 _Reply = TypeVar("_Reply", bound=Model)
@@ -37,26 +37,32 @@ class Evidence:
 
     def __init__(self, nodes: Nodes, trust: Trust, head: str | None, deadline: float) -> None:
         self._nodes, self._trust, self._deadline = nodes, trust, deadline
-        self._head = trust.manifest(deadline).head_id
+        self._head, self._is_its_head = trust.head_id, head is not None
         if head not in (None, self._head):
             raise Unproven(f"it was made for head {head}, and the manifest is of {self._head}")
 
-    def prove(self, answer: Answer, transfer_id: str, body: Body | None) -> None:
+    def prove(self, answer: Answer, transfer_id: str, sent: bytes | None) -> None:
         if answer.outcome == "saved":
             snapshot, _ = self._saved(transfer_id)
             require(snapshot == answer.snapshot, "Proof", "its receipt is of another snapshot")
-        elif body is None:
+            return
+        if sent is None:
             raise Unproven("an id alone cannot show that: deliver the transfer")
-        elif answer.spent_by:
+        # The head judges the bytes. The caller's own object can have faults that they lack.
+        body = Transfer.from_bytes(sent).body
+        if answer.spent_by:
             self._beaten(body, answer.spent_by)
         elif _is_well_formed(body):
             self._never_saved(body)
 
     def _saved(self, transfer_id: str) -> tuple[int, Body | None]:
-        receipt = self._ask(Receipt, f"/v1/transfers/{segment(transfer_id)}/receipt")
+        path = f"/v1/transfers/{segment(transfer_id)}/receipt"
+        receipt = self._ask(Receipt, path, RECEIPT_BYTES)
         settled = self._trust.settled
         snapshot = self._trust.check(
-            lambda manifest: receipt.verify(manifest, transfer_id, settled), self._deadline
+            lambda manifest: receipt.verify(manifest, transfer_id, settled),
+            receipt.signed_headers,
+            self._deadline,
         )
         return snapshot, receipt.transfer
 
@@ -68,13 +74,16 @@ class Evidence:
 
     def _never_saved(self, body: Body) -> None:
         """Reads the ids of every snapshot that could have saved it."""
-        status, settled = self._ask(Status, "/v1/status"), self._trust.settled
+        # Every head but its own can show that it has never saved it.
+        if not self._is_its_head:
+            raise Unproven("another head may have saved it: name its own with `for_head`")
+        status, settled = self._ask(Status, "/v1/status"), self._trust.final_header()
         first, last, own_id = body.valid_from or 0, body.valid_until, body.id
         if settled is None and (last is None or status.snapshot_height <= last):
             has_ended = status.condition in ("settled", "paid_out")
             advice = "Give the client the `settled` header" if has_ended else _CANCEL
             raise Unproven(f"the transfer has not expired. {advice}")
-        end = settled.hash if settled and settled.head == self._head else None
+        end = settled.hash if settled else None
         before: str | None = None
         for it in self._rounds(self._last_below(first, status) - 1):
             header = it.header
@@ -116,7 +125,7 @@ class Evidence:
     def _certifies(self, certificate: Certificate, header: Header) -> bool:
         require(certificate.header == header, "Links", "a certificate is of another snapshot")
         try:
-            self._trust.check(certificate.verify, self._deadline)
+            self._trust.check(certificate.verify, [header], self._deadline)
         except Invalid as error:
             # The present members have signed a later one.
             if error.rule == "FormerMembers":
@@ -124,8 +133,11 @@ class Evidence:
             raise
         return True
 
-    def _ask(self, reply: type[_Reply], path: str, **query: int) -> _Reply:
-        return call(self._nodes, reply, path, query, head=self._head, deadline=self._deadline)
+    def _ask(
+        self, reply: type[_Reply], path: str, most: int = MOST_REPLY_BYTES, **query: int
+    ) -> _Reply:
+        head, deadline = self._head, self._deadline
+        return call(self._nodes, reply, path, query, head=head, deadline=deadline, most_bytes=most)
 
 
 def _is_well_formed(body: Body) -> bool:

@@ -1,9 +1,10 @@
-"""Connections whose time-out is for a whole reply. The library's own is for each read."""
+"""Connections that give a reply up once it hardly moves. The library's would wait for any drip."""
 
 import io
 import os
 import socket
 import ssl
+import threading
 import time
 from http.client import HTTPResponse
 from typing import Any
@@ -14,18 +15,34 @@ from urllib3.connection import HTTPConnection, HTTPSConnection
 _KEPT_CONNECTIONS = 64
 # A node that refuses much must not also get a handshake for each refusal.
 _RENEWAL_GAP_S = 1
+# A reply that comes slower than this earns no time, so that no server can hold a call with a drip.
+_SLOWEST_BYTES_PER_S = 16_000
 
 
-class _UntilDeadline(io.RawIOBase):
+class _Progress(threading.local):
+    """The time that the body of a thread's present reply has earned by arriving."""
+
+    until = 0.0
+
+    def note(self, count: int, longest_gap_s: float, deadline: float) -> None:
+        now = time.monotonic()
+        earned = max(self.until, now) + count / _SLOWEST_BYTES_PER_S
+        self.until = min(earned, now + longest_gap_s, deadline)
+
+
+PROGRESS = _Progress()
+
+
+class _WhileMoving(io.RawIOBase):
     def __init__(self, raw: io.RawIOBase, source: socket.socket) -> None:
         self._raw, self._source = raw, source
-        self._deadline = time.monotonic() + (source.gettimeout() or 0)
+        self._due, PROGRESS.until = time.monotonic() + (source.gettimeout() or 0), 0
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int | None:
-        if (left_s := self._deadline - time.monotonic()) <= 0:
+        if (left_s := max(self._due, PROGRESS.until) - time.monotonic()) <= 0:
             raise TimeoutError("the reply is still arriving")
         self._source.settimeout(left_s)
         return self._raw.readinto(buffer)
@@ -38,7 +55,7 @@ class _UntilDeadline(io.RawIOBase):
 class _Response(HTTPResponse):
     def __init__(self, source: socket.socket, *arguments: Any, **named: Any) -> None:
         super().__init__(source, *arguments, **named)
-        self.fp = io.BufferedReader(_UntilDeadline(self.fp.detach(), source))
+        self.fp = io.BufferedReader(_WhileMoving(self.fp.detach(), source))
 
 
 class _Plain(HTTPConnection):

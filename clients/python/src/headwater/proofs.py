@@ -156,11 +156,6 @@ class Manifest(Model):
         editions = (*self.earlier, self)
         return editions[edition].model_copy(update={"earlier": editions[:edition]})
 
-    def includes(self, other: "Manifest") -> bool:
-        """Whether `other` is this one or an earlier one."""
-        at = (*self.earlier, self)[len(other.earlier) :]
-        return bool(at) and at[0].hash == other.hash and self.head_id == other.head_id
-
     def speaks_for(self, later: "Manifest") -> bool:
         """Whether all members of `later` sign under this manifest too, with the same head keys."""
         return {it.keys.head for it in later.members} <= {it.keys.head for it in self.members}

@@ -14,6 +14,8 @@ from .transfer import Body
 
 # No member seals a round until the one this far before it is saved.
 _MAX_OPEN_ROUNDS = 64
+# The longest chains and the largest transfer fit in this.
+RECEIPT_BYTES = 1 << 20
 _NO_CHAIN = "its headers do not form a chain"
 
 # A bare hash is the digest of a header's summary. The link before gives the rest.
@@ -47,6 +49,10 @@ class SavedHeader(SparseModel):
     descent: Descent | None = None
     later: tuple[HeaderLink, ...] | None = None
     holds: tuple[Hold, ...]
+
+    @property
+    def signed_headers(self) -> list[Header | PublicHeader]:
+        return [it.certificate.header for it in (self, self.descent) if it]
 
     def _passes(self, settled: Header | int | None) -> bool:
         """Whether its links lead through that header, as they do to a certificate after a stay."""

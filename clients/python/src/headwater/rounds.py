@@ -9,14 +9,20 @@ import construct as c
 from . import wire
 from .calls import call, call_for_bytes
 from .errors import Invalid, require
-from .header import Header
+from .header import Header, PublicHeader
 from .nodes import Nodes
 from .proofs import Manifest
-from .receipt import SnapshotReceipt
+from .receipt import RECEIPT_BYTES, SnapshotReceipt
 from .trust import Trust
 
 # 16 full parcels and their debits, with room for the headers that follow.
 _MOST_BYTES = 128 << 20
+# The largest transfer with its debits.
+_BYTES_FOR_EACH = 36 << 10
+# Its header, its certificate and the main ledger's events.
+_BYTES_BESIDE = 2 << 20
+# The headers up to a certificate, which are not parsed.
+_BYTES_AFTER = 16 << 20
 
 
 @dataclass(frozen=True)
@@ -32,21 +38,25 @@ class Round:
 
 def saved_round(nodes: Nodes, trust: Trust, number: int) -> Round:
     """Raises `Invalid` unless the member proves all of it."""
-    head = trust.manifest().head_id
-    data = call_for_bytes(nodes, f"/v1/excerpts?snapshots={number}", head, _MOST_BYTES)
+    head, path = trust.head_id, f"/v1/snapshots/{number}/receipt"
+    receipt = call(nodes, SnapshotReceipt, path, head=head, most_bytes=RECEIPT_BYTES)
+
+    def verify(manifest: Manifest) -> tuple[Header | PublicHeader, Manifest]:
+        own = receipt.verify(manifest, trust.settled)
+        return own, manifest.since(own)[0]
+
+    saved, manifest = trust.check(verify, receipt.signed_headers)
+    require(saved.number == number, "Proof", f"that is not snapshot {number}")
+    # Nothing in it can be checked until all is parsed, so the proven header bounds its size.
+    own_bytes = _BYTES_BESIDE + saved.transfer_count * _BYTES_FOR_EACH
+    most_bytes = min(_MOST_BYTES, own_bytes + _BYTES_AFTER)
+    data = call_for_bytes(nodes, f"/v1/excerpts?snapshots={number}", head, most_bytes)
     try:
-        shown = wire.EXCERPT.parse(data)
+        shown = wire.EXCERPT.parse(data[:own_bytes])
         header = Header.model_validate(wire.plain(shown.header))
     except (c.ConstructError, ValueError) as error:
         raise Invalid("Undecodable", f"snapshot {number} is garbled") from error
-    receipt = call(nodes, SnapshotReceipt, f"/v1/snapshots/{number}/receipt", head=head)
-
-    def signers(manifest: Manifest) -> Manifest:
-        is_its = receipt.verify(manifest, trust.settled).hash == header.hash
-        require(is_its and header.number == number, "Proof", f"that is not snapshot {number}")
-        return manifest.since(header)[0]
-
-    manifest = trust.check(signers)
+    require(header.hash == saved.hash, "Proof", f"that is not snapshot {number}")
     require(header.record is not None, "Version", "a header of version 1 does not show who paid")
     bodies = (wire.in_domain("transfer", it.body.data) for it in shown.transfers)
     ids = [hashlib.sha256(it).hexdigest() for it in bodies]

@@ -1,11 +1,13 @@
 """Builds and signs payments from one address."""
 
+import heapq
 import math
 import secrets
 import time
 from collections.abc import Sequence
 
 from .address import Address
+from .calls import pauses_s
 from .client import DELIVERY_S, Client, Rejected, Saved
 from .errors import ApiError, HeadwaterError, TooLittle, Unproven, require
 from .keys import SecretKey
@@ -14,6 +16,9 @@ from .replies import Unspent
 from .transfer import MAX_BLOCKS_AHEAD, MAX_INPUTS, Body, Output, Transfer
 
 VALID_BLOCKS = 180
+_PREPARE_S = 600
+# Of a longer list only the largest are kept, as any member can list without end.
+_KEPT_ENTRIES = 5000
 _NONCE_BYTES = 16
 # Heights are asked for again after this long, or a block if that is shorter.
 _HEIGHTS_LAST_MS = 1000
@@ -24,8 +29,8 @@ class Wallet:
 
     It reserves nothing: of two open payments that chose the same entry, one is rejected.
     One key signs for many addresses, so it spends an entry only once the member has shown what
-    made it. `own_member` tells the client that its member's word is enough, and an `address` that
-    names a head tells it which head to ask for proofs of.
+    made it. `own_member` tells the client that its member's word is enough. Any other client
+    needs the manifest, which says which head this is.
     """
 
     def __init__(
@@ -43,16 +48,15 @@ class Wallet:
         self.address = Address.of(key.public) if address is None else Address(address)
         self.asset, self._trust = asset, client._trust
         self._trust.is_own_member |= own_member
-        self._trust.named_head = self._trust.named_head or self.address.head
         self._is_key_checked = key.public in (self.address.owner, self.address.account)
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
         self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
 
-    def prepare(self, *outputs: Output) -> Transfer:
+    def prepare(self, *outputs: Output, timeout_s: float = _PREPARE_S) -> Transfer:
         """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
 
         A receipt shows every output, so this first saves an entry of the exact sum, with transfers
-        to the wallet's own address.
+        to the wallet's own address. If time runs out, the next call goes on from there.
         """
         require(bool(outputs), "OutputCount", "give at least one output")
         needs = sum(output.amount for output in outputs)
@@ -60,18 +64,22 @@ class Wallet:
         self._check_asset(outputs)
         for output in outputs:
             output.check_withdrawal()
+        deadline, pauses = time.monotonic() + timeout_s, pauses_s()
+        self._payee(self.address, self._head_id())
         outputs = self._in_this_head(outputs)
         self._check_key()
         while True:
-            coins = self._gather(needs)
+            coins = self._gather(needs, deadline)
             rest = sum(coin.amount for coin in coins) - needs
             if len(coins) > MAX_INPUTS:
-                self._merge(coins[:MAX_INPUTS])
+                if self._merge(coins[:MAX_INPUTS], deadline):
+                    continue
             elif not rest and not outputs[-1].reference:
                 return self._sign([coin.id for coin in coins], outputs)
             # With no place for random bytes, only an entry made for it keeps this payment apart.
-            elif exact := self._merge(coins, rest):
+            elif exact := self._merge(coins, deadline, rest):
                 return self._sign([exact], outputs)
+            time.sleep(max(0, min(next(pauses), deadline - time.monotonic())))
 
     def cancellation(self, transfer: Transfer) -> Transfer:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
@@ -97,7 +105,7 @@ class Wallet:
     def _in_this_head(self, outputs: Sequence[Output]) -> tuple[Output, ...]:
         if all(output.address.head is None for output in outputs):
             return tuple(outputs)
-        head = self._client.manifest().head_id
+        head = self._head_id()
         return tuple(
             it.model_copy(update={"address": self._payee(it.address, head)}) for it in outputs
         )
@@ -119,34 +127,41 @@ class Wallet:
         if not (shown.account.record and shown.account.record.rekeys):
             return False
         if not self._trust.is_own_member:
-            self._trust.check(lambda manifest: shown.verify(manifest, address))
+            self._trust.check(
+                lambda manifest: shown.verify(manifest, address), shown.signed_headers
+            )
         return True
 
-    def _merge(self, coins: Sequence[Unspent], change: int = 0) -> str | None:
+    def _merge(self, coins: Sequence[Unspent], deadline: float, change: int = 0) -> str | None:
         """Saves all but `change` as one entry. None if another payment took one of the coins."""
         # The change goes first, so that the next payment takes that and not this one's entry.
         amounts = (change, sum(coin.amount for coin in coins) - change)
         outputs = [self._back(amount) for amount in amounts if amount]
         # It pays only this address, so neither a lie nor losing track of it costs anything.
         merge = self._sign([coin.id for coin in coins], outputs)
-        merged = self._client._deliver(merge, DELIVERY_S, needs_proof=False)
+        merged = self._client._deliver(
+            merge, min(DELIVERY_S, deadline - time.monotonic()), needs_proof=False
+        )
         if isinstance(merged, Rejected) and merged.spent_by:
             return None
         if not isinstance(merged, Saved):
             raise HeadwaterError(f"merging or splitting entries failed; nothing was paid: {merged}")
         return merge.output_id(len(outputs) - 1)
 
-    def _gather(self, needs: int) -> list[Unspent]:
+    def _gather(self, needs: int, deadline: float) -> list[Unspent]:
+        """Entries that cover `needs`, largest first, or else enough for a merge."""
         coins: list[Unspent] = []
         unchecked: list[Unspent] = []
         has = listed = hoped = 0
-        for coin in self._client.entries(self.address, asset=self.asset):
+        for coin in self._client._entries(self.address, self.asset, deadline):
             unchecked.append(coin)
             listed, hoped = listed + coin.amount, hoped + coin.amount
+            if len(unchecked) >= 2 * _KEPT_ENTRIES:
+                unchecked = heapq.nlargest(_KEPT_ENTRIES, unchecked, key=lambda it: it.amount)
             if hoped >= needs:
-                coins, unchecked = coins + self._proven(unchecked), []
+                coins, unchecked = coins + self._proven(unchecked, deadline), []
                 has = hoped = sum(it.amount for it in coins)
-                if has >= needs:
+                if has >= needs or len(coins) > MAX_INPUTS:
                     break
         else:
             if listed < needs:
@@ -161,13 +176,15 @@ class Wallet:
             has -= coins.pop().amount
         return coins
 
-    def _proven(self, coins: list[Unspent]) -> list[Unspent]:
+    def _proven(self, coins: list[Unspent], deadline: float) -> list[Unspent]:
         if self._trust.is_own_member:
             return coins
-        made: dict[str, int] = {}
-        for body in self._client.origins(self.address, [it.id for it in coins]):
-            made |= entries_made(body, self.address, self.asset)
-            if all(it.id in made for it in coins):
+        unshown, made = {it.id for it in coins}, dict[str, int]()
+        for body in self._client._origins(self.address, [it.id for it in coins], deadline):
+            shown = entries_made(body, self.address, self.asset)
+            made |= {entry: amount for entry, amount in shown.items() if entry in unshown}
+            unshown.difference_update(shown)
+            if not unshown:
                 break
         return [it for it in coins if made.get(it.id) == it.amount]
 
@@ -183,9 +200,17 @@ class Wallet:
         )
         return body.sign(self._key).for_head(self._head)
 
+    def _head_id(self) -> str:
+        self._valid_heights()
+        return self._head
+
     def _valid_heights(self) -> tuple[int, int]:
         if (now := time.monotonic()) >= self._stale_at:
-            status = self._client.status()
+            meant, status = self._trust.meant_head(), self._client.status()
+            if meant not in (None, status.head):
+                raise Unproven(
+                    f"the member is in head {status.head}, and the manifest is of {meant}"
+                )
             ledger, first, self._head = status.ledger, status.snapshot_height, status.head
             # An idle head's own height may be far behind the ledger's.
             self._heights = (

@@ -220,7 +220,7 @@ impl Line {
             }
             let tagged = |&step: &u32| (step.into(), self.board.signed.bytes(step as usize));
             let batch: Vec<_> = steps.iter().map(tagged).collect();
-            sender.submit(&batch).await?;
+            sender.submit_with_any_heights(&batch).await?;
         }
     }
 

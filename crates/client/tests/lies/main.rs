@@ -1,5 +1,7 @@
 //! Writes `vectors/lies.json`, and holds this library to it. Python and TypeScript run the same file.
 
+#![recursion_limit = "256"]
+
 mod chains;
 mod members;
 mod proofs;
@@ -51,10 +53,19 @@ async fn a_client_believes_just_the_members_that_prove_their_word() {
     let (Lies { manifests, members, .. }, mut wrong) = (lies(), Vec::new());
     for case in &members {
         let manifest = case.manifest.as_ref().map(|it| &manifests[it]);
-        let outcome = scripted::ask(case, manifest).await;
+        let outcome = scripted::ask(case, manifest, false).await;
         if outcome.is_ok() != case.is_believed {
             wrong.push((&case.name, outcome));
         }
     }
     assert_eq!(wrong, []);
+}
+
+#[tokio::test]
+async fn a_rate_limit_only_slows_a_proof() {
+    let Lies { manifests, members, .. } = lies();
+    for case in members.iter().filter(|it| it.is_believed) {
+        let manifest = case.manifest.as_ref().map(|it| &manifests[it]);
+        assert_eq!(scripted::ask(case, manifest, true).await, Ok(()), "{}", case.name);
+    }
 }

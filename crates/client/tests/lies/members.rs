@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use headwater_client::api::{History, SavedRound};
 use headwater_format::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -55,6 +56,13 @@ impl Case {
 
     fn shows(self, receipt: Receipt) -> Self {
         self.says(&format!("transfers/{}/receipt", receipt.id), receipt)
+    }
+
+    fn for_no_head(mut self) -> Self {
+        if let Call::Submit { head, .. } = &mut self.call {
+            *head = None;
+        }
+        self
     }
 
     fn lie(self, manifest: &str, name: &str) -> Self {
@@ -133,6 +141,84 @@ fn under_later_manifests() -> Vec<Case> {
     ]
 }
 
+fn status(last: &Header) -> Value {
+    json!({
+        "head": last.head, "member": 0, "members": 3, "condition": "saving", "halted": null,
+        "obstacle": null, "waiting_for": [], "owed": [], "peer_reports": [], "unreachable": [],
+        "stall_ms": 0, "signed": last.number, "certified": last.number, "saved": last.number,
+        "history_from": last.number, "snapshot_height": last.ledger_height, "ledger": null,
+        "entries": 0, "open_transfers": 0, "exit_amount": "0", "fanout_pages": 0,
+        "withdrawals_in_transit": "0", "proposes_end": false, "version": "",
+        "closed_by": [], "group": null, "disk": null, "is_limited": false, "is_leaderless": false,
+        "recent": { "saved_per_s": 0, "p50_ms": null, "p99_ms": null },
+        "summary": { "tone": "good", "headline": "", "sentences": [], "countdown": null },
+        "history": {
+            "since_ms": null, "written_through": 0, "missing_snapshots": 0, "bytes": 0,
+            "stored_bytes": null, "days_until_full": null, "troubles": [],
+            "may_have_lost_records": false,
+        },
+    })
+}
+
+/// The member's history is `rounds`, which `by` has signed. The transfer is valid at heights 5 to 9.
+fn unsaved(code: &str, rounds: &[Header], by: &Manifest) -> Case {
+    let body = Body { valid_from: Some(5), valid_until: Some(9), ..payment(250) };
+    let mut status = status(&rounds[rounds.len() - 1]);
+    (status["saved"], status["history_from"]) = (json!(rounds[0].number), json!(rounds[0].number));
+    let rounds = rounds.iter().cloned().map(|header| {
+        let certificate = Some(certified(header.clone(), by));
+        SavedRound { header, certificate, transfers: Vec::new() }
+    });
+    let history = History { rounds: rounds.collect(), next: 0 };
+    answering(body, json!({ "outcome": "rejected", "code": code }))
+        .says("status", status)
+        .says("history", &history)
+        .sends("history", &history)
+}
+
+fn of_rejections() -> Vec<Case> {
+    let late = [header(&first(), 7), Header { ledger_height: 10, ..next(&header(&first(), 7), 3) }];
+    let expired = || unsaved("expired", &late, &first());
+    let last = header(&rekeyed(), 300);
+    let ended = || Case {
+        settled: Some(last.clone()),
+        ..unsaved("head_settled", std::slice::from_ref(&last), &rekeyed())
+    };
+    let malformed = |amount| {
+        answering(payment(amount), json!({ "outcome": "rejected", "code": "zero_amount" }))
+    };
+    let rival = beaten(header(&first(), 7), &first(), &first());
+    vec![
+        expired().truth("first", "expired"),
+        expired().for_no_head().lie("first", "expired here, and made for no known head"),
+        ended().truth("rekeyed", "settled without it"),
+        ended().for_no_head().lie("rekeyed", "settled without it, and made for no known head"),
+        ended().lie("stayed", "settled without it, in a head that goes on after a stay"),
+        rival.for_no_head().truth("first", "a rival, whose input shows the head"),
+        malformed(0).truth("first", "malformed"),
+        malformed(250).lie("first", "malformed, though it is not"),
+    ]
+}
+
+/// Whoever writes a manifest can make a second one whose hash starts with the same 8 bytes.
+fn of_named_addresses() -> Vec<Case> {
+    let held = |own: &Header| saved(std::slice::from_ref(own), &first(), holds(own, &first()));
+    let named = || {
+        let mut case = deposit(&first(), held).says("manifest", first());
+        let Call::Payments { address } = &mut case.call else { unreachable!() };
+        let plain = std::mem::take(address);
+        *address = plain.parse::<Address>().unwrap().named(first().head_id()).to_string();
+        let page = case.replies[&format!("/v1/addresses/{plain}/payments")].json.clone();
+        let path = format!("addresses/{address}/payments");
+        case.says(&path, page)
+    };
+    vec![
+        named().truth("first", "a deposit to an address that names the head"),
+        Case { manifest: None, ..named().lie("", "the member's manifest, by 8 bytes of its hash") },
+    ]
+}
+
 pub fn cases() -> Vec<Case> {
-    [by_former_keys(), under_later_manifests()].into_iter().flatten().collect()
+    let all = [by_former_keys(), under_later_manifests(), of_rejections(), of_named_addresses()];
+    all.into_iter().flatten().collect()
 }

@@ -1,24 +1,33 @@
 //! Makes a case's call to a server that gives its replies.
 
-use axum::http::{HeaderMap, StatusCode, Uri, header::ACCEPT};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header::ACCEPT};
 use headwater_client::Client;
 use headwater_client::api::{BINARY, PaymentsQuery};
 use headwater_format::Manifest;
+use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::time::Duration;
 
 use crate::members::{Call, Case};
 
-/// Fails unless the client gives a final answer, or an item.
-pub async fn ask(case: &Case, manifest: Option<&Manifest>) -> Result<(), String> {
-    let replies = serde_json::to_value(&case.replies).unwrap();
-    let reply = move |uri: Uri, headers: HeaderMap| async move {
+/// Fails unless the client gives a final answer, or an item. A member that `is_limited` refuses
+/// every other read.
+pub async fn ask(case: &Case, manifest: Option<&Manifest>, is_limited: bool) -> Result<(), String> {
+    let (replies, refuses) = (json!(case.replies), Arc::new(AtomicBool::new(true)));
+    let reply = move |method: Method, uri: Uri, headers: HeaderMap| async move {
+        if is_limited && method == Method::GET && refuses.fetch_not(Relaxed) {
+            let error = json!({ "error": { "code": "rate_limited", "message": "" } });
+            return (StatusCode::TOO_MANY_REQUESTS, error.to_string().into_bytes());
+        }
         let (json, bytes) = (&replies[uri.path()]["json"], replies[uri.path()]["bytes"].as_str());
-        match bytes.filter(|_| json.is_null() || headers.get(ACCEPT).is_some_and(|it| it == BINARY))
-        {
-            Some(bytes) => Ok(hex::decode(bytes).unwrap()),
-            None if json.is_null() => Err(StatusCode::NOT_FOUND),
-            None => Ok(json.to_string().into_bytes()),
+        let takes_bytes = headers.get(ACCEPT).is_some_and(|it| it == BINARY);
+        match bytes.filter(|_| json.is_null() || takes_bytes) {
+            Some(bytes) => (StatusCode::OK, hex::decode(bytes).unwrap()),
+            None if json.is_null() => (StatusCode::NOT_FOUND, Vec::new()),
+            None => (StatusCode::OK, json.to_string().into_bytes()),
         }
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -47,7 +47,7 @@ async fn a_token_over_its_rate_is_refused_and_others_are_not() {
         config.tokens[Scope::Pay as usize].transfers_per_s = 3.try_into().unwrap();
     })
     .await;
-    let read = rig.client(Scope::Read);
+    let read = rig.client(Scope::Read).failing_at_rate_limits();
     let mut codes = Vec::new();
     for _ in 0..50 {
         codes.push(code(read.manifest().await));

@@ -80,9 +80,15 @@ async fn a_feed_leaves_a_node_that_neither_moves_nor_is_caught_up() {
 
 #[tokio::test]
 async fn a_reply_past_its_routes_limit_is_not_read() {
-    let huge = node(200, format!(r#"{{"snapshot": 7, "x": [{}0]}}"#, "0,".repeat(1 << 20))).await;
-    let error = client(&[&huge]).exit_kit().await.unwrap_err();
-    assert!(matches!(&error, Error::BadReply(why) if why.contains("is over")), "{error}");
+    let huge = async |mib: usize| {
+        let text = format!(r#"{{"snapshot": 7, "x": [{}0]}}"#, "0,".repeat(mib << 19));
+        client(&[&node(200, text).await])
+    };
+    let errors =
+        [huge(2).await.barrier().await.unwrap_err(), huge(4).await.exit_kit().await.unwrap_err()];
+    for error in errors {
+        assert!(matches!(&error, Error::BadReply(why) if why.contains("is over")), "{error}");
+    }
 }
 
 #[tokio::test]
