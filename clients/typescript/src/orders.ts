@@ -38,6 +38,9 @@ export function textOf(value: object): string {
     const isLost =
       (typeof given === "number" || given instanceof Date) && !Number.isFinite(Number(given));
     ensure(!isLost, "NotANumber", `\`${name}\` is not a valid number or date`);
+    // A wallet would take that for bad JSON, and could not say whose it is.
+    const isCut = typeof field === "string" && /\p{Surrogate}/u.test(field);
+    ensure(!isCut, "Text", `\`${name}\` has half of a character, as when \`slice\` cuts an emoji`);
     return typeof field === "bigint" ? String(field) : field;
   }
   return JSON.stringify(value, checked);

@@ -58,3 +58,13 @@ test("a wallet asks nothing for a mistake", async (t) => {
   });
   await assert.rejects(preparing, /plain address/);
 });
+
+test("half an emoji is named before any order is sent", async () => {
+  const service = new hw.WalletService("http://127.0.0.1:1", "token");
+  const to = hw.addressOf(hw.SecretKey.generate().public);
+  const [whole, half] = ["Thanks 🎉", "Thanks 🎉".slice(0, 8)];
+  for (const bad of [{ id: "b", reference: half }, { id: half }]) {
+    const orders = [{ id: whole, reference: whole }, bad].map((it) => ({ to, amount: 1n, ...it }));
+    await assert.rejects(service.payAll(orders, 100), { rule: "Text", message: /order 1 / });
+  }
+});
