@@ -13,3 +13,5 @@
 **Cost.** A program that relied on an address for its manifest must give the file. One that signs or restores its own transfers must call `for_head`, or an expired one stays `undecided`.
 
 **Test.** The `members` of `vectors/lies.json`, in all three libraries. `test_a_transfer_is_judged_by_its_bytes`, and "only the manifest says which head this is".
+
+**Left.** The commands that sign, `rekey` and `statement` still take the member's manifest by an address's 8 bytes, if they are given no file. `no_command_takes_the_members_manifest_by_an_address` is expected to fail.

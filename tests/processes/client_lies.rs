@@ -389,3 +389,16 @@ async fn a_false_page_is_never_given() {
         assert!(matches!(outcome, Err(Error::Unproven(_))), "{}: {outcome:?}", case["name"]);
     }
 }
+
+/// A manifest's author can make a second one whose hash starts with the same 8 bytes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: an address stands in for the manifest")]
+async fn no_command_takes_the_members_manifest_by_an_address() {
+    let head = Head::start().await;
+    let named = head.0.address(member(0)).named(head.manifest().head_id());
+    let command = format!("statement {named} --url {} --token-file token", head.url());
+    match try_run_with(None, &head.0.folder(member(0)), &command) {
+        Ok(_) => panic!("known issue: an address stands in for the manifest"),
+        Err(error) => assert!(error.contains("--manifest"), "{error}"),
+    }
+}
