@@ -401,6 +401,17 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
     tokio::select! { ended = exit.run(best, |_| {}) => panic!("{ended:?}"), () = ledger_does => {} }
 }
 
+/// `ledger pay` refuses only the keys that the ledger lists.
+#[tokio::test]
+#[should_panic(expected = "known issue: a payment can empty a watchtower's fuel key")]
+async fn the_ledger_lists_a_running_watchtowers_fuel_key() {
+    let stage = Stage::new().await;
+    let tower = stage.start_tower(None).await;
+    let key = tower.status().await.fuel_key.unwrap();
+    let served = stage.ledger.heads_served_by(key).await.unwrap();
+    assert_eq!(served, [stage.head.id], "known issue: a payment can empty a watchtower's fuel key");
+}
+
 #[tokio::test]
 async fn a_former_members_exit_ends_if_the_others_have_raised_the_fee() {
     let mut stage = Stage::new().await;
