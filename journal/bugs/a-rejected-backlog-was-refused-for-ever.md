@@ -10,4 +10,4 @@
 
 **Cost.** One more look into an index for a transfer that lacks an input, and about 2 MiB.
 
-**Test.** `a_resend_of_a_rejected_backlog_is_told_what_a_look_up_is`.
+**Tests.** `a_resend_of_a_rejected_backlog_is_told_what_a_look_up_is`, and `a_resend_gets_the_rejection_that_only_the_log_carries`.

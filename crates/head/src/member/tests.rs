@@ -340,3 +340,25 @@ fn a_mate_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
     let times = asked.iter().filter(|it| *it == first).count();
     assert_eq!(times, 1, "each time-out asks a mate again");
 }
+
+#[test]
+fn a_resend_gets_the_rejection_that_only_the_log_carries() {
+    use headwater_format::{Address, Answer, Body, EntryId, Invalid, Output, Rejection};
+    use headwater_store::{Skipped, SkippedTransfer};
+
+    use crate::jobs::Finished;
+    use crate::jobs::verdicts::{Asker, Question};
+
+    let (config, disk) = (two_members().0, Arc::new(FakeDisk::new(0)));
+    let opened = headwater_store::open(disk, config.manifest.head_id(), StoreConfig::default());
+    let output = Output::new(1, Address::owner_only(config.head_key.public()));
+    let orphan = Body::new(vec![EntryId([7; 32])], vec![output]).sign([&config.head_key]);
+    let (bytes, mut carried) = (encode(&orphan), Skipped::default());
+    let questions = vec![Question::turned_away(&bytes, Invalid::InputMissing)];
+    carried.extend([SkippedTransfer { id: orphan.id(), reason: Invalid::InputNeverMade, bytes }]);
+    let (asker, (at, awaited)) = (Asker::Clients(vec![1]), Default::default());
+    let done =
+        Job(Task::Judge { asker, questions, at, carried, awaited }, 0).run(&opened.unwrap().1);
+    let Finished::Verdicts { verdicts, .. } = done.0 else { panic!("no verdicts") };
+    assert_eq!(verdicts[0].1, Answer::Rejected(Rejection::InputNeverMade));
+}

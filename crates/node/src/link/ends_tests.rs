@@ -18,7 +18,7 @@ use super::frame::EMPTY_FRAME;
 use super::pump::HEAVY_BYTES;
 use super::tests::{identity, meet};
 use super::wire::describe;
-use super::{Addresses, Link, Mesh, Remote, Stream, frame};
+use super::{Addresses, Link, Mesh, Remote, Stream, frame, is_refusal};
 use crate::driver::Input;
 
 pub struct End {
@@ -129,6 +129,33 @@ async fn a_members_bad_frame_ends_its_link_after_the_good_ones() {
         let (heard, why) = end.failure().await;
         assert_eq!(heard, [Message::Ping(7)]);
         assert!(why.contains(complaint), "{why}");
+    }
+}
+
+#[tokio::test]
+async fn a_refused_message_is_told_from_a_hang_up_on_either_connection() {
+    let frames = [Vec::new(), u32::MAX.to_le_bytes().to_vec(), frame(&[0xff_u8; 9]).to_vec()];
+    for bad in &frames {
+        for is_bulk in [false, true] {
+            let (mut end, mut votes, mut bulk) = bare_with_bulk().await;
+            let peer = if is_bulk { &mut bulk } else { &mut votes };
+            let sending = async {
+                peer.write_all(bad).await.unwrap();
+                peer.shutdown().await.unwrap();
+            };
+            let reading = poll_fn(|cx| {
+                while end.link.is_ready_or_wake(cx.waker()) {
+                    if let Err(error) = end.link.read(drop) {
+                        return Poll::Ready(error);
+                    }
+                }
+                Poll::Pending
+            });
+            let both = async { tokio::join!(sending, reading).1 };
+            let error =
+                tokio::time::timeout(std::time::Duration::from_secs(120), both).await.unwrap();
+            assert_eq!(is_refusal(&error), !bad.is_empty(), "{error}");
+        }
     }
 }
 

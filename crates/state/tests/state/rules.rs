@@ -182,3 +182,15 @@ fn a_round_that_all_sealed_before_an_upgrade_takes_its_lowest_height() {
     };
     assert_eq!([0, 1, 2, MEMBERS].map(height_with_old_seals), [90, 90, 89, 5]);
 }
+
+#[test]
+fn a_round_counts_steps_in_proportion_to_its_work() {
+    let steps_of = |transfers| {
+        let (mut state, ids) = funded(2_000, transfers, 5);
+        let pay = |id: &EntryId| pay(&[*id], vec![Output::new(5, address(9))]);
+        let before = state.steps().count();
+        replay_lane(&mut state, &Vec::from_iter(ids.iter().map(pay)));
+        state.steps().count() - before
+    };
+    assert!(steps_of(1) > 0 && steps_of(1_000) >= steps_of(1) + 10);
+}
