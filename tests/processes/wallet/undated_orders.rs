@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::firm::{FUNDS, Firm};
-use super::heads::{firm_of_two_heads, is_sent_on, send_dated};
+use super::heads::{firm_of_two_heads, is_sent_on, send_dated, settle};
 use crate::support::*;
 
 #[tokio::test]
@@ -54,7 +54,7 @@ async fn an_order_that_failed_with_no_date_is_not_paid_with_its_true_one() {
 async fn a_settled_head_asks_for_the_date_of_a_new_order_and_does_not_say_to_try_again() {
     let (firm, made) = (Firm::start(FUNDS).await, Time::now());
     firm.pay("before", 1).await;
-    firm.end().await;
+    settle(&firm).await;
     assert_eq!(firm.pay_old("old", 1).await["code"], "head_settled");
     let batch = |whole| json!({ "payments": [firm.order("undated", 7)], "whole": whole });
     let send = async |whole| firm.call(Method::POST, "/v1/batches", &batch(whole)).await;
