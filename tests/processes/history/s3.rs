@@ -23,6 +23,10 @@ pub struct PlainS3 {
     outage: Option<Outage>,
     /// This object is listed, and cannot be read.
     cold: Option<String>,
+    /// Nor can any object of the index.
+    is_index_cold: bool,
+    /// It happens once, just before a part with that key is written.
+    on_next_part: Option<fn(&mut Self, &str)>,
     /// If set, the later page of each listing is refused once. Has the prefixes that are due one.
     refused: Option<BTreeSet<String>>,
     /// Each page of a listing names a next one.
@@ -56,8 +60,13 @@ async fn answer_as_s3(
         refused.insert(prefix.clone());
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
-    if s3.cold.as_deref() == Some(path) {
+    if s3.cold.as_deref() == Some(path) || (s3.is_index_cold && path.contains("/index/")) {
         return StatusCode::FORBIDDEN.into_response();
+    }
+    if let Some(event) =
+        s3.on_next_part.take_if(|_| method == Method::PUT && path.ends_with(".part"))
+    {
+        event(&mut s3, path);
     }
     let PlainS3 { versions, objects, is_endless, .. } = &mut *s3;
     if let Some(reply) = versions.as_mut().and_then(|it| it.answer(objects, &method, path, &query))
@@ -236,6 +245,76 @@ async fn a_part_that_cannot_be_read_holds_up_no_later_volume() {
     s3.lock().unwrap().cold = None;
     pair.until(|| pair.has_first(0, ".volume")).await;
     pair.assert_remembers(0).await;
+}
+
+/// The keys that end so, in order.
+fn keys(s3: &Mutex<PlainS3>, suffix: &str) -> Vec<String> {
+    s3.lock().unwrap().objects.keys().filter(|it| it.ends_with(suffix)).cloned().collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_part_that_cannot_be_read_holds_up_no_later_upload() {
+    let (s3, port) = start_s3("tester").await;
+    s3.lock().unwrap().on_next_part = Some(|s3, key| s3.cold = Some(key.into()));
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    let history = pair.net.data_folder(member(0)).join("history");
+    pair.trade_until(|_| files_in(&history, ".part").len() >= 3).await;
+    pair.until(|| keys(&s3, ".part").len() >= 3).await;
+    s3.lock().unwrap().cold = None;
+    pair.until(|| pair.has_first(0, ".stored")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_that_cannot_be_read_holds_up_no_restore_of_older_ones() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.trade_until(|pair| pair.left().len() >= 3).await;
+    pair.store_all_that_the_logs_lack().await;
+    pair.net.member(member(0)).kill();
+    let cold = keys(&s3, ".part").into_iter().nth(2);
+    s3.lock().unwrap().objects.retain(|key, _| !key.contains("/index/"));
+    s3.lock().unwrap().cold = cold;
+    pair.lose_all_but_the_store();
+    let (client, saved) = (pair.net.client(member(0)).unwrap(), pair.first.1);
+    let is_found = || async {
+        let answer = client.on_its_word().lookup(pair.first.0.id()).await?;
+        ensure!(answer == Answer::Saved { snapshot: saved }, "{answer:?}");
+        Ok(())
+    };
+    wait_for(Some(pair.net.member(member(0))), is_found).await.unwrap();
+    pair.wait_for_trouble("403").await;
+    assert_eq!(client.status().await.unwrap().member.history_from, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_volume_that_cannot_be_read_hides_no_loss_of_a_later_part() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    let history = pair.net.data_folder(member(0)).join("history");
+    pair.trade_until(|pair| {
+        pair.has_first(0, ".volume") && !files_in(&history, ".stored").is_empty()
+    })
+    .await;
+    let newest = || files_in(&history, ".stored").into_iter().max();
+    let is_past_volumes = |_: &_| newest_in(&history, ".stored") > newest_in(&history, ".volume");
+    pair.trade_until(is_past_volumes).await;
+    pair.net.member(member(0)).kill();
+    let lost = name(&newest().unwrap().with_extension("part")).to_owned();
+    s3.lock().unwrap().objects.retain(|key, _| !key.ends_with(&lost));
+    s3.lock().unwrap().is_index_cold = true;
+    pair.restart();
+    wait_for_log(pair.net.member(member(0)), &format!("{lost} is gone or damaged")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_takes_the_stores_place_during_an_upload_is_not_adopted() {
+    let (s3, port) = start_s3("tester").await;
+    let mut pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.until(|| !keys(&s3, "manifest.json").is_empty()).await;
+    s3.lock().unwrap().on_next_part = Some(|s3, _| s3.objects.clear());
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.wait_for_trouble("not the store").await;
+    assert_eq!(keys(&s3, "").len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -216,7 +216,7 @@ impl Database {
         self.next_to_store_past(None)
     }
 
-    /// The same, but the stored parts up to `put_off` stay on the disk for now.
+    /// The same, but the parts up to `put_off` stay as they are for now.
     pub fn next_to_store_past(&self, put_off: Option<PartName>) -> Option<PartName> {
         let (room, saved) = (self.room_for_parts(), self.saved().saved);
         let (unproven, holdings) = (self.history().unproven(), self.history().holdings.lock());
@@ -227,7 +227,7 @@ impl Database {
                 && !unproven.overlaps(&it.rounds())
         };
         let mut fit = holdings.local().from(PartName::before(0)).filter(is_fit);
-        fit.find(|it| (is_over && Some(*it) > put_off) || !holdings.stored().has(*it))
+        fit.find(|it| Some(*it) > put_off && (is_over || !holdings.stored().has(*it)))
     }
 
     /// None if it is damaged, or no longer on the disk.

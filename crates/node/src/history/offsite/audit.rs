@@ -116,7 +116,12 @@ impl Offsite {
                 start_anywhere(&mut folders);
             }
             if let Some(&number) = folders.last().filter(|_| left.is_empty()) {
-                left = self.relied_on(number).await?;
+                let mut unread = Ok(());
+                left = self.relied_on(number, &mut unread).await?;
+                if unread.is_err() {
+                    // That reports it, and tries it again.
+                    self.findings.borrow_mut().next_audit = None;
+                }
                 start_anywhere(&mut left);
                 folders.pop();
             }
@@ -172,18 +177,20 @@ impl Offsite {
     async fn audit(&self) -> Result<()> {
         self.require_own_store().await?;
         // A store that refuses to delete, or to give a volume, must still be compared.
-        let (volumes, mut deleted) = (self.audit_volumes().await, Ok(()));
+        let (mut volumes, mut deleted) = (self.audit_volumes().await, Ok(()));
         // Without a checkpoint nothing is deleted, and the rest of the audit goes on.
         let first_kept = self.store_checkpoint().await;
         // In this order, as parts are stored meanwhile.
-        let mut first = Some(self.relied_on(0).await?);
+        let mut first = Some(self.relied_on(0, &mut volumes).await?);
         let mut unnested = self.bucket.list(0).await?;
         unnested.sort_by_key(|it| Reverse(it.part));
         for number in self.folders() {
             let stored = first.take().filter(|_| number == 0);
             let (stored, mut listed) = match stored {
                 Some(stored) => (stored, Vec::new()),
-                None => (self.relied_on(number).await?, self.bucket.list(number).await?),
+                None => {
+                    (self.relied_on(number, &mut volumes).await?, self.bucket.list(number).await?)
+                }
             };
             let is_due = |it: &mut Listed| it.part.rounds().start / FOLDER_ROUNDS <= number;
             listed.extend(std::iter::from_fn(|| unnested.pop_if(is_due)));
@@ -227,15 +234,23 @@ impl Offsite {
         self.findings.borrow().first_folder..=newest / FOLDER_ROUNDS
     }
 
-    /// The parts that the store should have in that subfolder.
-    async fn relied_on(&self, number: u64) -> Result<Vec<PartName>> {
+    /// The parts that the store should have in that subfolder. Those of a volume that it refuses to
+    /// give are left out, and `unread` gets the error.
+    async fn relied_on(&self, number: u64, unread: &mut Result<()>) -> Result<Vec<PartName>> {
         let rounds = number * FOLDER_ROUNDS..(number + 1) * FOLDER_ROUNDS;
-        self.with_objects(move |db, objects| {
-            let stored = db.stored_parts().into_iter().map(|(part, _)| part);
-            let stored = stored.filter(|part| rounds.contains(&part.rounds().start));
-            Ok(stored.chain(db.shelved_parts(rounds.clone(), objects)?).collect())
-        })
-        .await
+        let stored = self.on_disk(|db| Ok(db.stored_parts())).await?.into_iter().map(|it| it.0);
+        let mut parts = Vec::from_iter(stored.filter(|it| rounds.contains(&it.rounds().start)));
+        let mut first = rounds.start;
+        for end in self.db.volumes().iter().map(|it| it.rounds().end.min(rounds.end)) {
+            if end > first {
+                let stretch = std::mem::replace(&mut first, end)..end;
+                match self.with_objects(|db, objects| db.shelved_parts(stretch, objects)).await {
+                    Ok(shelved) => parts.extend(shelved),
+                    Err(error) => *unread = self.require_own_store().await.map(|()| Err(error))?,
+                }
+            }
+        }
+        Ok(parts)
     }
 
     fn compare(&self, stored: Vec<PartName>, listed: &[Listed]) {

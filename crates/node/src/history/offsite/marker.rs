@@ -71,10 +71,14 @@ impl Offsite {
         {
             listed.extend(self.bucket.list(number).await?.iter().map(|it| it.part));
         }
+        // An upload that was under way as the store changed has gone there.
+        let (next, stored) = (self.db.next_to_store(), self.db.stored_parts());
+        listed.retain(|part| Some(*part) != next || stored.iter().any(|it| it.0 == *part));
+        let has_own = stored.is_empty() || stored.iter().any(|it| listed.contains(&it.0));
         let (there, missing): (Vec<_>, Vec<_>) =
             gone.into_iter().partition(|(part, _)| listed.contains(part));
         Ok(match knows_another {
-            true => missing.is_empty() && !listed.is_empty(),
+            true => missing.is_empty() && has_own && !listed.is_empty(),
             // A folder from before there were markers may rely on a store all the same.
             false => missing.is_empty() || !there.is_empty(),
         })

@@ -124,13 +124,17 @@ impl Offsite {
     async fn keep_uploading(&self) {
         let (mut last, mut put_off) = (None, None);
         self.repeat("uploading", async || {
-            // A stored part that cannot be read back waits until all others are done.
+            // A part that the store refuses waits until all others are done.
             let next = self
                 .db
                 .next_to_store_past(put_off)
                 .or_else(|| put_off.take().and_then(|_| self.db.next_to_store()));
-            if let Some(part) = next {
-                self.store(part).await.inspect_err(|_| put_off = put_off.max(next))?;
+            if let Some(part) = next
+                && let Err(error) = self.store(part).await
+            {
+                // After an outage of the whole store, the oldest goes first.
+                put_off = self.require_own_store().await.ok().and(next);
+                return Err(error);
             }
             // A part that cannot leave the disk yet comes up again.
             Ok(std::mem::replace(&mut last, next) != next)

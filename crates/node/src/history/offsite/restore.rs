@@ -27,12 +27,16 @@ struct Listing {
     /// It says nothing of other rounds.
     holes: Vec<Range<u64>>,
     expires: Instant,
+    /// The store would not give one of them, which is left out until the next listing.
+    refusal: Option<anyhow::Error>,
 }
 
 impl Offsite {
     pub(super) async fn keep_restoring(&self) {
         let mut listing = None;
         self.repeat("restoring", async || {
+            let refusal = listing.as_ref().and_then(|it: &Listing| it.refusal.as_ref());
+            self.report("giving an object back", refusal);
             let Some(hole) = self.db.newest_hole() else {
                 listing = None;
                 self.findings.borrow_mut().gap = None;
@@ -64,7 +68,8 @@ impl Offsite {
             listing.volumes.iter().filter(is_next).min_by_key(|it| it.rounds().start)
         {
             listing.volumes.retain(|other| *other != volume);
-            if self.adopt(volume).await? {
+            let adopted = self.adopt(volume).await.with_context(|| volume.to_string());
+            if self.unless_refused(adopted, &mut listing).await? == Some(true) {
                 // Nothing else would soon show that the store has lost one of its parts.
                 self.findings.borrow_mut().next_audit = None;
             } else {
@@ -90,25 +95,43 @@ impl Offsite {
             let newest = newest_before(hole.end);
             let stored_until = newest.map_or(0, |part| part.rounds().end);
             // Nothing counts as gone while the store has older rounds to give.
-            let has_given_all = tied.or(below_gap).is_none();
+            let is_whole = listing.refusal.is_none();
+            let has_given_all = tied.or(below_gap).is_none() && is_whole;
             self.db.object_store_cannot_give(stored_until..hole.end, has_given_all);
             let findings = &mut *self.findings.borrow_mut();
             // A store that never had so old a part has lost nothing.
             let had_them =
                 newest.iter().chain(&findings.damaged).any(|part| part.rounds().start < hole.end);
-            findings.gap = had_them.then(|| stored_until.max(hole.start)..hole.end);
+            findings.gap = (had_them && is_whole).then(|| stored_until.max(hole.start)..hole.end);
         }
         let next = tied.or(below_gap.filter(|_| self.db.do_others_lack(&hole)));
         if let Some(part) = next {
-            let restored = self.restore(part, tied.is_some()).await;
+            let got = self.bucket.get_whole(part).await.with_context(|| part.to_string());
+            let Some(bytes) = self.unless_refused(got, &mut listing).await? else {
+                listing.parts.retain(|other| *other != part);
+                *kept = Some(listing);
+                return Ok(true);
+            };
+            let restored = self.restore(part, bytes, tied.is_some()).await;
             if let Some(why) = restored.with_context(|| part.to_string())? {
                 warn!(%part, why, "the object store's part is of no use, and is passed over");
                 listing.parts.retain(|other| *other != part);
                 self.findings.borrow_mut().damaged.insert(part);
             }
         }
+        if next.is_none() && listing.refusal.is_some() {
+            listing.expires = listing.expires.min(Instant::now() + LISTING_LIFE);
+        }
         *kept = Some(listing);
         Ok(next.is_some())
+    }
+
+    /// None if only that one object fails, and the store itself answers.
+    async fn unless_refused<T>(&self, got: Result<T>, listing: &mut Listing) -> Result<Option<T>> {
+        let Err(error) = got else { return got.map(Some) };
+        self.require_own_store().await?;
+        listing.refusal = Some(error);
+        Ok(None)
     }
 
     async fn list_whole(&self) -> Result<Listing> {
@@ -117,7 +140,7 @@ impl Offsite {
         volumes.retain(|it| !own.contains(it));
         let parts = self.list_parts(&volumes).await?;
         let life = LISTING_LIFE.max(began.elapsed() * LISTING_LIFE_FACTOR);
-        Ok(Listing { parts, volumes, holes, expires: began + life })
+        Ok(Listing { parts, volumes, holes, expires: began + life, refusal: None })
     }
 
     /// Those in and just before the holes, but for the subfolders that lie within one of `volumes`.
@@ -156,8 +179,13 @@ impl Offsite {
     }
 
     /// Some reason if the object is not that part of this member's history.
-    async fn restore(&self, part: PartName, is_tied: bool) -> Result<Option<String>> {
-        let bytes = Arc::new(self.bucket.get_whole(part).await?.context("it is gone")?);
+    async fn restore(
+        &self,
+        part: PartName,
+        bytes: Option<Vec<u8>>,
+        is_tied: bool,
+    ) -> Result<Option<String>> {
+        let bytes = Arc::new(bytes.context("it is gone")?);
         for _ in 0..HEADER_TRIES {
             let (manifest, bytes) = (self.manifest.borrow().clone(), bytes.clone());
             let began = Instant::now();
