@@ -217,8 +217,17 @@ async fn learn_sub_accounts(service: &Arc<ServiceState>) -> Option<()> {
             let asking = partner.request(Method::GET, "/v1/sub-account-changes").query(&had);
             let Changes { instance, count, changes } =
                 partner.send(asking.timeout(patience)).await?;
-            let (service, is_last) = (service.clone(), changes.is_empty());
-            spawn_blocking(move || service.sub_accounts.join(changes)).await??;
+            let (joining, is_last) = (service.clone(), changes.is_empty());
+            let dropped = Vec::from_iter(changes.iter().flat_map(Change::dropped));
+            spawn_blocking(move || joining.sub_accounts.join(changes)).await??;
+            let tokens =
+                dropped.into_iter().filter_map(|it| service.sub_accounts.dropped_token(it));
+            let tokens = Vec::from_iter(tokens);
+            if !tokens.is_empty() {
+                let drop_all =
+                    |it: &mut Wallet| tokens.into_iter().for_each(|token| it.drop_token(token));
+                service.core.inspect(drop_all).await;
+            }
             anyhow::Ok((json!({ "instance": instance, "count": count }), is_last))
         };
         let Some((next, is_last)) = retry.check(learning.await).await else {

@@ -75,6 +75,12 @@ pub struct Change {
 
 impl Item for Change {}
 
+impl Change {
+    pub fn dropped(&self) -> impl Iterator<Item = Address> {
+        self.subs.iter().filter(|it| it.1.is_dropped).map(|it| self.account.sub_account(it.0))
+    }
+}
+
 pub struct SubAccounts {
     /// Held through a whole change, so that `known` never waits for the disk.
     log: Mutex<Log>,
@@ -197,6 +203,12 @@ impl SubAccounts {
 
     pub fn get(&self, address: Address) -> Option<SubAccount> {
         self.known().of(address.account())?.get(address.number)
+    }
+
+    /// Its newest token, if that is refused ahead of the link that says so.
+    pub fn dropped_token(&self, address: Address) -> Option<SeriesId> {
+        let sub = self.get(address).filter(|it| it.is_dropped && it.token.is_some())?;
+        Some(SeriesId::new(&address, sub.number))
     }
 
     pub fn count(&self, account: Address) -> usize {

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
 use super::lies::firm_with_liar;
-use crate::support::{run, wait_for_log};
+use crate::support::{run, text, wait_for_log};
 
 /// The firm's file with one more token, and that token.
 fn with_token(firm: &Firm, mut grant: Value) -> (Value, String) {
@@ -264,4 +264,32 @@ async fn until_token_works(wallet: &Service, token: &str, works: bool) {
         Ok(())
     };
     wait_for(None, probe).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_customers_order_ends_with_a_token_that_was_taken_away_while_the_head_was_down() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    let made = super::sub_accounts::customer(&firm).await;
+    let id = format!("{}rent", text(&made["id_prefix"]));
+    liar.tell(Lie::DropsPayments);
+    let url = firm.url.lock().unwrap().clone();
+    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+    let submit = || async {
+        let request = http.post(format!("{url}/v1/payments?wait_ms=0")).json(&firm.order(&id, 5));
+        let reply: Value = request.bearer_auth(text(&made["token"])).send().await?.json().await?;
+        ensure!(reply["status"] == "pending", "{reply}");
+        Ok(())
+    };
+    wait_for(None, submit).await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.kill());
+    firm.crash().await;
+    let removal = firm.call(Method::DELETE, "/v1/sub-accounts/7/token", &Value::Null).await;
+    assert_eq!(removal["error"]["code"], "not_ready");
+    firm.crash().await;
+    liar.tell(Lie::None);
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    assert_eq!(ending(&firm, &id).await, "cancelled");
 }

@@ -50,3 +50,18 @@ fn one_callers_cancellations_leave_room_for_the_others() {
     assert!(is_taken("rent".into(), Action::Pay(Order::new(address, Output::new(5, address))), 2));
     assert!(is_taken("regretted".into(), Action::Cancel, 2));
 }
+
+#[test]
+fn a_token_is_taken_away_however_full_the_wallet_is() {
+    let (mut wallet, account, _folder) = new_wallet();
+    for id in 0..2 * MAX_PENDING as u32 {
+        let order = Order::new(account.sub_account(1 + id / 128), Output::new(5, account));
+        assert!(wallet.request(Request::new(id.to_string(), Action::Pay(order))).unwrap().is_ok());
+    }
+    let change = wallet.begin_change(&account.sub_account(1), 60_000, 0);
+    let mut cancel = |id| {
+        let request = Request { created_at_ms: Some(60_000), ..Request::new(id, Action::Cancel) };
+        wallet.request(request).unwrap().err()
+    };
+    assert_eq!([cancel("rent".into()), cancel(change.text())], [Some(Refusal::Busy), None]);
+}

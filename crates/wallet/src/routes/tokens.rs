@@ -103,7 +103,12 @@ pub async fn replace(
     let is_bad = || bad(format!("`{AS_OF_HEADER}` is the status's `book_snapshot`"));
     let as_of: Option<u64> = as_of.map(|it| it.ok_or_else(is_bad)).transpose()?;
     change(service, move |all| all.drop_token(address, as_of)).await?;
-    let new = service.inspect(move |wallet| TokenChange::begin(wallet, address)).await?;
+    let dropped = service.sub_accounts.dropped_token(address);
+    let begin = move |wallet: &mut Wallet| {
+        dropped.into_iter().for_each(|token| wallet.drop_token(token));
+        TokenChange::begin(wallet, address)
+    };
+    let new = service.inspect(begin).await?;
     let _asking = Asking(service.core.clone(), new);
     if let Some(snapshot) = as_of {
         service.inspect(move |wallet| wallet.limit_change(new.id(), snapshot)).await?;

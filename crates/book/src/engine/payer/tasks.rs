@@ -27,14 +27,16 @@ impl Payer {
         self.open.values().filter_map(|open| open.task.arrived_ms).min()
     }
 
-    /// One address, or one caller's cancellations, must not take the room of all.
+    /// One address, or one caller's cancellations, must not take the room of all. A change of a token
+    /// needs none, as it ends with its request.
     pub(super) fn is_full_for(&self, task: &Task, more: usize, is_lone: bool) -> bool {
         let own = match &task.order {
             Some(order) => self.lines.purses.get(order.pocket()).map_or(0, |purse| purse.pending),
             None => self.callers.cancellations_beside(task),
         };
         let most = MAX_PENDING * if own + more <= FAIR_SHARE { 2 } else { 1 };
-        self.open.len() + more > most + if is_lone && task.order.is_some() { LONE_ROOM } else { 0 }
+        let most = most + if is_lone && task.order.is_some() { LONE_ROOM } else { 0 };
+        self.open.len() + more > most && !self.tokens.has_begun(task.key)
     }
 
     pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {

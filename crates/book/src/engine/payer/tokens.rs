@@ -27,6 +27,8 @@ pub struct Tokens {
     /// Changes that are to replace none from after that snapshot.
     limits: BTreeMap<IdHash, (SeriesId, u64)>,
     wants_probe: bool,
+    /// By series, the last token that the wallet has begun to refuse in this run.
+    dropped: BTreeMap<Series, IdHash>,
 }
 
 fn within(all: &BTreeSet<(Series, IdHash)>, series: Series) -> impl Iterator<Item = IdHash> {
@@ -61,6 +63,15 @@ impl Tokens {
         self.unchecked.extend(within(&self.orders, series));
     }
 
+    fn is_dropped(&self, token: SeriesId) -> bool {
+        self.dropped.get(&token.key_prefix()) == Some(&token.key())
+    }
+
+    /// Whether it is a change whose request is under way.
+    pub fn has_begun(&self, key: IdHash) -> bool {
+        self.begun.contains(&(*key.0.first_chunk().expect("a hash is longer"), key))
+    }
+
     pub fn check_all(&mut self) {
         self.unchecked.extend(self.orders.iter().map(|entry| entry.1));
     }
@@ -87,6 +98,20 @@ impl<R: Rows> Engine<R> {
     pub fn prove_present(&mut self) -> bool {
         self.payer.tokens.wants_probe = true;
         self.reader.preparation.has_probed
+    }
+
+    /// The wallet refuses that token from now on, although the book may never get a later one. Its
+    /// orders are cancelled at once, also in a wallet that cannot sign yet, so that a restart keeps that.
+    pub fn drop_token(&mut self, token: SeriesId) {
+        if mutant("wallet-pays-for-a-dropped-token") {
+            return;
+        }
+        self.payer.tokens.dropped.insert(token.key_prefix(), token.key());
+        for key in Vec::from_iter(within(&self.payer.tokens.orders, token.key_prefix())) {
+            if self.payer.open[&key].task.token == Some(token) {
+                self.cancel(key);
+            }
+        }
     }
 
     /// The id for a change of that sub-account's token, until [`Self::abandon`].
@@ -168,7 +193,7 @@ impl<R: Rows> Engine<R> {
                 .as_ref()
                 .map(|order| self.reader.present(order.from));
             let has_moved = from.is_some_and(|from| SeriesId::new(&from, token.number) != token);
-            if is_replaced || has_moved {
+            if is_replaced || has_moved || self.payer.tokens.is_dropped(token) {
                 self.cancel(key);
             }
         }

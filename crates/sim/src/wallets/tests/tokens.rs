@@ -44,3 +44,22 @@ fn a_token_that_is_made_behind_a_gap_is_not_in_doubt() -> Verdict {
     assert_eq!(world.engine(0).is_newest(change).unwrap(), Ok(true));
     Ok(())
 }
+
+#[test]
+fn an_order_ends_once_the_wallet_refuses_its_token_although_the_book_has_no_change() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.start(0, Role::Service, world.signers.clone());
+        world.invoice("rent", 5);
+        let token = SeriesId::new(&world.address(MAIN), 1);
+        let request = Request { token: Some(token), ..world.order_for(0, "rent", MAIN) };
+        assert!(is_pending(&world.request(0, request.clone())?.unwrap()));
+        world.engine(0).drop_token(token);
+        world.invoices.all.get_mut("rent").unwrap().is_cancelled = true;
+        world.wait(5)?;
+        world.look(0, "rent")
+    };
+    assert_always(story, has_ended(Unpaid::Cancelled));
+    let without = with_mutant("wallet-pays-for-a-dropped-token", || story(0)).unwrap();
+    assert!(without.is_err() || without.is_ok_and(|it| is_saved(&it)));
+}
