@@ -1030,7 +1030,8 @@ components:
       enum:
         [bad_request, confirmation_needed, unauthorized, forbidden, not_found, not_saved,
          method_not_allowed, request_timeout, conflict, pruned, too_large, rate_limited,
-         disk_failure, ledger_unreachable, busy, stalled, not_ready, not_here_yet, stopping, other]
+         disk_failure, ledger_unreachable, busy, stalled, not_ready, not_here_yet, stopping,
+         reply_lost, other]
     Barrier:
       type: object
       required: [snapshot]

@@ -834,7 +834,8 @@ components:
       properties:
         code:
           enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
-                 conflict, insufficient_funds, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
+                 conflict, insufficient_funds, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping,
+                 reply_lost]
         message: { type: string }
         index: { $ref: "#/components/schemas/Count", description: "If one order refuses a batch: its place in `payments`, from 0." }
         short: { type: array, items: { $ref: "#/components/schemas/Short" }, description: "With `insufficient_funds`: all that have too little, in the batch's order." }

@@ -36,6 +36,8 @@ pub enum ErrorCode {
     /// That part of history is being filled in or fetched.
     NotHereYet,
     Stopping,
+    /// The request may have been carried out, but there was no room for its reply.
+    ReplyLost,
     /// From a newer server.
     #[serde(other)]
     Other,
@@ -56,7 +58,12 @@ impl ErrorCode {
             Self::RateLimited => 429,
             Self::DiskFailure | Self::Other => 500,
             Self::LedgerUnreachable => 502,
-            Self::Busy | Self::Stalled | Self::NotReady | Self::NotHereYet | Self::Stopping => 503,
+            Self::Busy
+            | Self::Stalled
+            | Self::NotReady
+            | Self::NotHereYet
+            | Self::Stopping
+            | Self::ReplyLost => 503,
         }
     }
 

@@ -278,11 +278,15 @@ async fn admit(
     if is_read {
         admitted.require_unchanged()?;
     }
-    charge_until_read(response, &connection).await
+    charge_until_read(response, &connection, is_read).await
 }
 
 /// Bounds the memory that clients who never read can hold.
-async fn charge_until_read(response: Response, connection: &Connection) -> Result<Response> {
+async fn charge_until_read(
+    response: Response,
+    connection: &Connection,
+    is_read: bool,
+) -> Result<Response> {
     struct Charged {
         bytes: Bytes,
         _share: Share,
@@ -297,7 +301,12 @@ async fn charge_until_read(response: Response, connection: &Connection) -> Resul
         return Ok(response);
     }
     let share = connection.take_buffer(length);
-    let _share = share.ok_or_else(|| Problem::over_share("room for unread replies"))?;
+    let Some(_share) = share else {
+        let mut problem = Problem::over_share("room for unread replies");
+        // Clients take `busy` for proof that nothing was done.
+        problem.0.code = if is_read { ErrorCode::Busy } else { ErrorCode::ReplyLost };
+        return Err(problem);
+    };
     let (head, body) = response.into_parts();
     let bytes = axum::body::to_bytes(body, usize::MAX).await;
     let bytes = bytes.map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;

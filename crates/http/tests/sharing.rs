@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use bytes::Bytes;
 use headwater_http::extract::Body;
 use headwater_http::{Scope, Server, ServerConfig, Token, TokenConfig};
@@ -34,7 +34,7 @@ impl Service {
         let large = Bytes::from(vec![0; 16 << 20]);
         let routes = axum::Router::new()
             .route("/small", get(async || ()))
-            .route("/large", get(async move || large))
+            .route("/large", any(async move || large))
             .route("/body", post(async |_: Body| ()));
         let (address, routes) = (server.address(), server.access().guard(Scope::Read, routes));
         tokio::spawn(server.serve(routes, std::future::pending()));
@@ -126,6 +126,19 @@ async fn unread_replies_are_bounded_and_leave_room_for_other_tokens() {
     assert_eq!(greedy.len(), 4);
     assert_eq!(service.ask(&mut service.connect().await, MODEST, "GET /large", "").await, 200);
     assert!(greedy[0].wait_for_hang_up().await < 16 << 20);
+}
+
+#[tokio::test]
+async fn a_request_that_was_carried_out_is_never_told_busy() {
+    let service = Service::start(4096).await;
+    let _greedy = service.use_up(GREEDY, "GET /large", "").await;
+    for (request, code) in [("GET /large", "busy"), ("POST /large", "reply_lost")] {
+        let mut caller = service.connect().await;
+        assert_eq!(service.ask(&mut caller, GREEDY, request, "Connection: close\r\n").await, 503);
+        let mut body = String::new();
+        caller.0.read_to_string(&mut body).await.unwrap();
+        assert!(body.contains(&format!("\"{code}\"")), "{body}");
+    }
 }
 
 #[tokio::test]
