@@ -14,9 +14,16 @@ pub async fn ask<All: Members, T, Asking: Future<Output = Result<T>>>(
     members: &All,
     question: impl Fn(All::Member) -> Asking,
 ) -> Result<T> {
+    ask_nodes(members, |index| question(members.member(index))).await
+}
+
+async fn ask_nodes<All: Members, T, Asking: Future<Output = Result<T>>>(
+    members: &All,
+    question: impl Fn(usize) -> Asking,
+) -> Result<T> {
     let (turn, count, mut errors) = (members.turn(), members.count(), Vec::new());
     for index in (turn..count).chain(0..turn) {
-        match members.while_usable(index, question(members.member(index))).await {
+        match members.while_usable(index, question(index)).await {
             Ok(answer) => return Ok(answer),
             Err(error) => {
                 if let Some(lie) = error.downcast_ref::<Lie>() {
@@ -31,25 +38,20 @@ pub async fn ask<All: Members, T, Asking: Future<Output = Result<T>>>(
 
 /// One member's answer, last. If that `is_decisive` and another firm's, all others' too.
 ///
-/// `progress` says how far the member with that number is with a long answer.
+/// `question` and `progress` take a node's index. The latter says how far it is with a long answer.
 pub async fn opinions<All: Members, T, Asking: Future<Output = Result<T>>>(
     members: &All,
-    question: impl Fn(All::Member) -> Asking,
+    question: impl Fn(usize) -> Asking,
     is_decisive: impl FnOnce(&T) -> bool,
     progress: impl Fn(usize) -> usize,
 ) -> Result<Vec<T>> {
     let (question, progress) = (&question, &progress);
-    let with_owner = |it: All::Member| async move { Ok((it.is_own(), question(it).await?)) };
-    let (is_own, first) = ask(members, with_owner).await?;
+    let with_owner = |it| async move { Ok((members.member(it).is_own(), question(it).await?)) };
+    let (is_own, first) = ask_nodes(members, with_owner).await?;
     let count = members.count();
     let others = if !is_own && count > 1 && is_decisive(&first) { count } else { 0 };
     let others = (0..others).map(|index| {
-        let number = members.member(index).number();
-        members.unless_silent(
-            index,
-            move || question(members.member(index)),
-            move || progress(number),
-        )
+        members.unless_silent(index, move || question(index), move || progress(index))
     });
     Ok(join_all(others).await.into_iter().flatten().chain([first]).collect())
 }

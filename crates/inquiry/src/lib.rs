@@ -85,7 +85,8 @@ async fn open_offers<All: Members>(
     asks_all: bool,
 ) -> Result<Vec<OffersSaid>> {
     let entries = &Vec::from_iter(offers.iter().map(|it| it.entry));
-    let named = |it: All::Member| async move {
+    let named = |node| async move {
+        let it = members.member(node);
         let open = it.named_offers(address, entries).await?;
         Ok(OffersSaid { teller: asking::teller(members, &it), open })
     };

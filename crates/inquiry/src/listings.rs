@@ -47,7 +47,8 @@ impl Group {
     pub async fn ask<All: Members>(&self, members: &All) -> Result<(Vec<Event>, Vec<Question>)> {
         let Self { pocket: account, is_decisive, ref subs } = *self;
         let numbers = &Vec::from_iter(subs.iter().map(|it| it.0));
-        let question = |member: All::Member| async move {
+        let question = |node| async move {
+            let member = members.member(node);
             let lists = sub_lists(&member, account, numbers, is_decisive).await?;
             ensure!(lists.len() == subs.len(), "it lists other sub-accounts");
             let teller = teller(members, &member);
@@ -110,8 +111,8 @@ pub async fn one<All: Members>(
         let is_short = first.lacks(wanted.enough) && !mutant("wallet-asks-one-member-for-money");
         wanted.passed_over.contains(&first.teller.member) || (wanted.is_decisive && is_short)
     };
-    let question = |member| entries(members, member, (pocket, wanted.enough), begun);
-    let progress = |member| begun.progress(member);
+    let question = |node| entries(members, node, (pocket, wanted.enough), begun);
+    let progress = |node| begun.progress(node);
     Ok(best(opinions(members, question, needs_others, progress).await?, wanted))
 }
 
@@ -138,31 +139,27 @@ impl Said {
 
 async fn entries<All: Members>(
     members: &All,
-    member: All::Member,
+    node: usize,
     (pocket, enough): (Pocket, u128),
     begun: &Begun<CursorOf<All>>,
 ) -> Result<Said> {
-    let number = member.number();
+    let member = members.member(node);
+    let node = if mutant("wallet-shares-pages-among-nodes") { member.number() } else { node };
     if mutant("wallet-lists-from-the-start-again") {
-        begun.with(number, Pages::begin_again);
+        begun.with(node, Pages::begin_again);
     }
     loop {
-        let (step, next) = begun.with(number, |it| (it.steps, it.next.clone()));
-        let heard = match next {
+        let heard = match begun.with(node, |it| it.next.clone()) {
             Next::Page(after) => member.entries(pocket, after).await.map(Heard::Page),
             Next::Balance => member.balance(pocket).await.map(Heard::Balance),
             Next::End { unlisted } => {
-                let (entries, worth) = begun.with(number, |it| (it.entries.clone(), it.worth));
+                let (entries, worth) = begun.with(node, |it| (it.entries.clone(), it.worth));
                 return Ok(Said { teller: teller(members, &member), entries, worth, unlisted });
             }
         };
-        let before = begun.progress(number);
-        // Another node of its group may have been quicker.
-        begun.with(number, |it| match it.steps == step {
-            true => it.take(heard, pocket.address, enough),
-            false => Ok(()),
-        })?;
-        if begun.progress(number) > before {
+        let before = begun.progress(node);
+        begun.with(node, |it| it.take(heard, pocket.address, enough))?;
+        if begun.progress(node) > before {
             members.note_long_listing(&member);
         }
     }

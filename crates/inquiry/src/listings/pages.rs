@@ -1,4 +1,4 @@
-//! What each member has listed so far. It outlasts a request that is cut or fails, so that a listing
+//! What each node has listed so far. It outlasts a request that is cut or fails, so that a listing
 //! ends however long it is.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,8 @@ const ENTRIES_IN_A_STEP: usize = 1000;
 /// In a row, after which the cursor may be what the member refuses.
 const MOST_FAILURES: usize = 32;
 
-/// For one question, by member. The nodes of a group take each other's cursors.
+/// For one question, by node. Nodes that are listed together may be different firms', so they share
+/// nothing.
 pub struct Begun<Cursor>(Mutex<BTreeMap<usize, Pages<Cursor>>>);
 
 impl<Cursor> Default for Begun<Cursor> {
@@ -29,14 +30,14 @@ impl<Cursor> Default for Begun<Cursor> {
 }
 
 impl<Cursor> Begun<Cursor> {
-    pub(super) fn with<T>(&self, member: usize, work: impl FnOnce(&mut Pages<Cursor>) -> T) -> T {
+    pub(super) fn with<T>(&self, node: usize, work: impl FnOnce(&mut Pages<Cursor>) -> T) -> T {
         let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        work(all.entry(member).or_insert_with(Pages::new))
+        work(all.entry(node).or_insert_with(Pages::new))
     }
 
-    /// It rises each time that the member gets a full page further than it has been.
-    pub(super) fn progress(&self, member: usize) -> usize {
-        self.with(member, |it| it.most_listed / ENTRIES_IN_A_STEP)
+    /// It rises each time that the node gets a full page further than it has been.
+    pub(super) fn progress(&self, node: usize) -> usize {
+        self.with(node, |it| it.most_listed / ENTRIES_IN_A_STEP)
     }
 }
 
@@ -54,8 +55,6 @@ pub enum Heard<Cursor> {
 
 pub struct Pages<Cursor> {
     pub next: Next<Cursor>,
-    /// How often `next` has changed.
-    pub steps: u64,
     pub entries: Vec<Coin>,
     pub worth: u64,
     count: usize,
@@ -66,13 +65,13 @@ pub struct Pages<Cursor> {
 
 impl<Cursor> Pages<Cursor> {
     fn new() -> Self {
-        let (steps, entries, worth, count, balance, most_listed, failures) = Default::default();
+        let (entries, worth, count, balance, most_listed, failures) = Default::default();
         let next = Next::Page(None);
-        Self { next, steps, entries, worth, count, balance, most_listed, failures }
+        Self { next, entries, worth, count, balance, most_listed, failures }
     }
 
     pub fn begin_again(&mut self) {
-        *self = Self { steps: self.steps + 1, most_listed: self.most_listed, ..Self::new() };
+        *self = Self { most_listed: self.most_listed, ..Self::new() };
     }
 
     pub fn take(
@@ -110,7 +109,7 @@ impl<Cursor> Pages<Cursor> {
             Err(lie(format!("its list of {address} goes on with no entries")))?;
         }
         let worth = add_up(self.worth, address, &page)?;
-        (self.worth, self.count, self.steps) = (worth, self.count + 1, self.steps + 1);
+        (self.worth, self.count) = (worth, self.count + 1);
         self.entries.extend(page);
         ensure!(
             self.entries.len() <= MAX_LISTED,

@@ -56,6 +56,8 @@ pub struct View {
     pub is_silent: bool,
     pub lies: bool,
     pub lists_nothing: bool,
+    /// Its URL is listed with the first member's, as if they were nodes of one group.
+    pub is_listed_with_first: bool,
     /// The snapshot that it passes off as the newest, and the last that it calls gone.
     pub newest: u64,
     pub gone_through: u64,
@@ -225,7 +227,7 @@ impl<'a> Actor<'_, 'a> {
 
 impl Member for Actor<'_, '_> {
     fn number(&self) -> usize {
-        self.number
+        if self.view.is_listed_with_first { 0 } else { self.number }
     }
 
     fn is_own(&self) -> bool {

@@ -180,7 +180,7 @@ fn a_listing_with_no_barrier_fails_no_order_and_shows_all_that_was_seen_saved() 
 }
 
 /// What a wallet finds of 5,000 in 4,001 entries, at members whose connections break after every 30 pages.
-fn list_at_members_that_are_cut(is_first_a_liar: bool) -> Option<u128> {
+fn list_at_members_that_are_cut(is_first_a_liar: bool, are_listed_together: bool) -> Option<u128> {
     let mut world = World::scripted(0, true).unwrap();
     (0..4000).for_each(|_| world.deposit(world.address(MAIN), 1));
     world.wait(1).unwrap();
@@ -188,6 +188,7 @@ fn list_at_members_that_are_cut(is_first_a_liar: bool) -> Option<u128> {
     let mut views = [(); 2].map(|()| View::honest(&world.head, false));
     views.iter_mut().for_each(|it| it.pages_in_a_row = Some(30));
     views[0].lists_nothing = is_first_a_liar;
+    views[1].is_listed_with_first = are_listed_together;
     let scene = &Scene::new(&world.head, &mut world.dice, &known, views);
     let wanted = Wanted { enough: 5000, is_decisive: true, passed_over: Vec::new() };
     let begun = Begun::default();
@@ -199,7 +200,14 @@ fn list_at_members_that_are_cut(is_first_a_liar: bool) -> Option<u128> {
 
 #[test]
 fn a_long_listing_goes_on_where_it_was_cut_and_outweighs_a_liars_short_one() {
-    let list = || [false, true].map(list_at_members_that_are_cut);
+    let list = || [false, true].map(|lies| list_at_members_that_are_cut(lies, false));
     assert_eq!(list(), [Some(5000); 2]);
     assert_eq!(with_mutant("wallet-lists-from-the-start-again", list), Some([None, Some(0)]));
+}
+
+#[test]
+fn a_liars_list_is_not_taken_for_that_of_a_node_that_is_listed_with_it() {
+    let list = || list_at_members_that_are_cut(true, true);
+    assert_eq!(list(), Some(5000));
+    assert_eq!(with_mutant("wallet-shares-pages-among-nodes", list), Some(Some(0)));
 }
