@@ -1,7 +1,7 @@
 //! What the journal has of an order, also from before a change of key.
 
 use anyhow::{Result, bail};
-use headwater_client::{Journal, Signed};
+use headwater_client::Journal;
 use headwater_format::{Address, Answer, Asset, Entry, HeadId, Output, Unit};
 use headwater_wallet::engine::{Action, Order, Refusal, Scope};
 use headwater_wallet::{Mistake, explain_refusal};
@@ -66,9 +66,9 @@ impl PayerArgs {
     pub async fn has_paid(&self, member: &Member, action: &Action) -> Result<bool> {
         let Member { client, verifier, .. } = member;
         let (journal, _) = self.journal_of(verifier.head(), action)?;
-        let Some(Signed { transfer, saved_in, .. }) = journal.recall()? else { return Ok(false) };
-        let (id, patience) = (transfer.id(), self.head_patience());
-        if let Some(snapshot) = saved_in
+        let Some(signed) = journal.recall()? else { return Ok(false) };
+        let (id, patience) = (signed.transfer.id(), self.head_patience());
+        if let Some(snapshot) = signed.saved_in
             && (!journal.is_old()
                 || within(patience, verifier.bears_out(client, id, snapshot)).await?)
         {
@@ -77,7 +77,7 @@ impl PayerArgs {
         let answer = within(patience, client.lookup(id)).await?;
         let is_saved = matches!(answer, Answer::Saved { .. });
         if is_saved {
-            within(patience, verifier.check_answer(client, &transfer.body, answer)).await?;
+            within(patience, verifier.check_answer(client, &signed, answer)).await?;
         }
         Ok(is_saved)
     }

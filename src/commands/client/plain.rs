@@ -104,7 +104,7 @@ impl Plain<'_> {
             ));
         }
         let answer = self.deliver(&signed).await.map_err(open)?;
-        verifier.check_answer(client, &signed.transfer.body, answer).await.map_err(open)?;
+        verifier.check_answer(client, &signed, answer).await.map_err(open)?;
         if let Answer::Saved { snapshot } = answer {
             self.note_saved(journal, &signed, snapshot);
         }
@@ -194,9 +194,8 @@ impl Plain<'_> {
                 "transfer {by} does not stand in its way"
             ),
             Answer::Rejected(_) => {
-                for Signed { transfer, .. } in signed.rivals.iter().chain([signed]) {
-                    within(self.patience(), verifier.check_answer(client, &transfer.body, answer))
-                        .await?;
+                for signed in signed.rivals.iter().chain([signed]) {
+                    within(self.patience(), verifier.check_answer(client, signed, answer)).await?;
                 }
             }
             _ => {}

@@ -5,6 +5,8 @@
 mod books;
 mod exits;
 mod money;
+mod payouts;
+mod rejections;
 mod restores;
 mod wallets;
 
