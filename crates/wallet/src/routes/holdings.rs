@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use futures_util::future::try_join_all;
-use headwater_client::api::{ErrorCode, OffersQuery, OpenOffer};
+use headwater_client::api::{Balance, ErrorCode, OffersQuery, OpenOffer};
 use headwater_client::service::{Balances, Offer, Offers};
 use headwater_format::{Address, Asset, Offered, Unit};
 use headwater_http::Seal;
@@ -92,9 +92,24 @@ async fn offers(
 impl ServiceState {
     pub(super) async fn balance(&self, address: Address, asset: Asset) -> anyhow::Result<u64> {
         let returned = self.returned_at_end(address, asset).await?;
-        let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
-        let found = self.core.members.ask(ask).await?;
+        let found = self.said_balance(address, asset).await?;
         Ok(returned.iter().fold(found.amount, |sum, it| sum.saturating_add(it.amount)))
+    }
+
+    /// Once the firm is paid out, it is as of the last snapshot. Stayers have gone on from there.
+    pub(super) async fn said_balance(
+        &self,
+        address: Address,
+        asset: Asset,
+    ) -> anyhow::Result<Balance> {
+        let members = &self.core.members;
+        let ask = |it: Node| async move {
+            let said = it.client.in_asset(asset).balance(&address).await?;
+            let is_in_life = members.verifier.settled().is_none_or(|last| said.snapshot == last);
+            anyhow::ensure!(is_in_life, "it has no balance of the firm's last snapshot");
+            Ok(said)
+        };
+        members.ask(ask).await
     }
 
     /// Its offers that the settlement has given back, which no round shows.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_book::IdHash;
@@ -21,6 +22,7 @@ use crate::verifier::Depth;
 use crate::{Node, Time, sealed};
 
 const PAID_OUT: &str = "paid_out";
+const RETURNED: &str = "returned";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +71,9 @@ struct Line {
     is_out: bool,
     #[serde(skip)]
     is_ordered: bool,
+    /// Its amount is then what the reader has added up.
+    #[serde(skip)]
+    is_of_stay: bool,
 }
 
 pub fn routes() -> Routes {
@@ -87,14 +92,19 @@ async fn statement(
         (service.unit(query.asset.as_deref()).await?, query.from.as_deref().unwrap_or("1"));
     let (sealing, plain) = (service.sealing(&grant, name), sealed::split(text).0);
     let mark = format!("-{:x}.{}-", tag(&address), unit.asset.0);
-    let (from, balance) = plain.split_once(&mark).unwrap_or((plain, ""));
+    let (from, sums) = plain.split_once(&mark).unwrap_or((plain, ""));
     let (mut from, is_marked) = (read_incoming(from, members.head)?, cursors::is_marked(from));
     // The cursor's balance would be wrong at the start of its snapshot.
     sealing.open(text, vec![&mut from]).map_err(|error| error.resuming_from(from.snapshot))?;
-    let mut balance = match balance {
-        "" => (from <= Cursor::start_of(1)).then_some(0),
-        text => Some(text.parse::<u64>().map_err(|_| cursors::unreadable())?.into()),
-    };
+    // A cursor also carries what is in open offers, as stayers no longer list those. Older ones do not.
+    let (balance, offered) = sums.split_once('_').unwrap_or((sums, ""));
+    let [balance, offered] = [balance, offered].map(|text| match text {
+        "" => Ok((from <= Cursor::start_of(1)).then_some(0)),
+        text => {
+            text.parse::<u64>().map(|it| Some(i128::from(it))).map_err(|_| cursors::unreadable())
+        }
+    });
+    let (mut balance, mut offered) = (balance?, offered?);
 
     let _turn = service.reads.take(grant.as_ref().into()).await;
     let depth = Depth {
@@ -126,21 +136,23 @@ async fn statement(
     for (last, time_ms) in members.verifier.payouts_of(&address.owner).map_err(no_feed)? {
         if last < feed.through {
             let at = lines.partition_point(|it| it.snapshot <= last);
-            lines.insert(at, line_of_payout(last + 1, time_ms));
+            lines.splice(at..at, lines_of_stay(last + 1, time_ms));
         }
     }
     lines.retain(|line| line.at >= from);
-    if balance.is_none()
-        && let Some(at) = lines.iter().position(|it| it.kind == PAID_OUT)
+    if balance.and(offered).is_none()
+        && let Some(at) = lines.iter().position(|it| it.is_of_stay)
     {
         let snapshot = lines[at].snapshot;
         if at == 0 {
             let message = format!(
                 "a stay paid this address out in snapshot {snapshot}, and only a reader that began at \
-                 the head's start knows how much: `headwater statement` shows it, and the balance after it is 0"
+                 the head's start, under this release, knows how much: `headwater statement` shows it, and the balance after it is 0"
             );
-            let next =
-                format!("{}{mark}0", write_incoming(Cursor::start_of(snapshot + 1), members.head));
+            let next = format!(
+                "{}{mark}0_0",
+                write_incoming(Cursor::start_of(snapshot + 1), members.head)
+            );
             let hidden = Vec::from_iter(sealing.hides().then_some(0));
             let error = ApiError::new(ErrorCode::Conflict, message);
             return Err(error.resuming_from(sealing.close(next, &hidden)).into());
@@ -148,19 +160,26 @@ async fn statement(
         limit = limit.min(at);
     }
     let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
+    let mut counted = from;
     for line in &mut lines {
-        if line.kind == PAID_OUT {
-            line.amount = balance.and_then(|it| it.try_into().ok()).unwrap_or(0);
+        if line.is_of_stay {
+            offered = offered.map(|it| it + offered_in(&feed.movements, counted..line.at));
+            counted = line.at;
+            let all = if line.kind == PAID_OUT { balance } else { offered.replace(0) };
+            line.amount = all.and_then(|it| it.try_into().ok()).unwrap_or(0);
         }
         let amount = i128::from(line.amount);
         balance = balance.map(|before| if line.is_out { before - amount } else { before + amount });
         line.balance = balance;
     }
-    lines.retain(|line| line.kind != PAID_OUT || line.amount > 0);
+    lines.retain(|line| !line.is_of_stay || line.amount > 0);
     service.name_payments(&mut lines).await?;
     let mut next = left_out.unwrap_or(from.max(end));
+    let offered = offered.map(|it| it + offered_in(&feed.movements, counted..next));
     let hidden = Vec::from_iter(sealing.hides().then(|| std::mem::take(&mut next.position)));
-    let carried = balance.map(|it| it.to_string()).unwrap_or_default();
+    let carried =
+        Vec::from_iter([balance, offered].iter().map_while(|it| Some((*it)?.to_string())));
+    let carried = carried.join("_");
     let next = format!("{}{mark}{carried}", write_incoming(next, members.head));
     Ok(Json(Page {
         unit: unit.unless_coin(),
@@ -171,10 +190,17 @@ async fn statement(
     }))
 }
 
-/// A stay has taken all that the address had. No transfer did, so the line's is zeros.
-fn line_of_payout(snapshot: u64, time_ms: u64) -> Line {
-    let line = line_by_ledger(PAID_OUT, Cursor::start_of(snapshot), time_ms);
-    Line { is_out: true, ..line }
+/// What those movements add to the open offers.
+fn offered_in(movements: &[Movement], within: Range<Cursor>) -> i128 {
+    movements.iter().filter(|it| within.contains(&it.cursor)).map(Movement::change_in_offers).sum()
+}
+
+/// A stay has given all open offers back, and has taken all that the address then had. No transfer
+/// did, so the lines' is zeros.
+fn lines_of_stay(snapshot: u64, time_ms: u64) -> [Line; 2] {
+    let line = |kind, at| Line { is_of_stay: true, ..line_by_ledger(kind, at, time_ms) };
+    let at = Cursor::start_of(snapshot);
+    [line(RETURNED, at), Line { is_out: true, ..line(PAID_OUT, at.after()) }]
 }
 
 /// No transfer gave it back, so the line has the offer's own id.
@@ -183,7 +209,7 @@ fn line_at_end(offered: Offered, at: Cursor, time_ms: u64) -> Line {
         amount: offered.amount,
         transfer: TransferId(offered.entry.0),
         snapshot: at.snapshot - 1,
-        ..line_by_ledger("returned", at, time_ms)
+        ..line_by_ledger(RETURNED, at, time_ms)
     }
 }
 
@@ -202,6 +228,7 @@ fn line_by_ledger(kind: &'static str, at: Cursor, time_ms: u64) -> Line {
         place: 0,
         is_out: false,
         is_ordered: false,
+        is_of_stay: false,
     }
 }
 
@@ -231,7 +258,7 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
                 (kind, it.amount, from.clone(), &reference[..])
             }
             MovementKind::Returned { reference, .. } => {
-                ("returned", it.amount, Vec::new(), &reference[..])
+                (RETURNED, it.amount, Vec::new(), &reference[..])
             }
             MovementKind::Offered { reference, maker, offer, .. } if *maker == it.address => {
                 ("offered", it.amount, vec![offer.taker], &reference[..])
@@ -266,6 +293,7 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
             is_out: is_list
                 || matches!(it.kind, MovementKind::Spent { .. } | MovementKind::Offered { .. }),
             is_ordered,
+            is_of_stay: false,
         })
     };
     movements.iter().filter_map(line).collect()

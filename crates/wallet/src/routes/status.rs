@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use headwater_book::{Counts, Funds, Refusal, Standing, Summary};
 use headwater_client::api::{Condition, ErrorCode};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, HeadAddress, HeadId, PublicKey, Sum, TransferId};
+use headwater_format::{Address, Asset, HeadAddress, HeadId, PublicKey, Sum, TransferId};
 use headwater_http::extract::Query;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ use crate::core::Wallet;
 use crate::incoming::Part;
 use crate::report::{NOT_SAVING, explain_bar};
 use crate::waits::Waits;
-use crate::{Node, Time, explain_refusal};
+use crate::{Time, explain_refusal};
 
 /// In a stall no member gives a balance, and the status is wanted all the more.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(500);
@@ -141,13 +141,15 @@ impl ServiceState {
         let look =
             move |it: &mut Wallet| Vec::from_iter(wanted.into_iter().map(|of| (of, it.funds(of))));
         let known = self.inspect(look).await?;
-        let complete = |(address, funds): (Address, Funds)| async move {
+        let has_ended = self.core.members.verifier.settled().is_some();
+        let complete = |(address, mut funds): (Address, Funds)| async move {
+            // The engine's listing may be a stayer's, of a later life.
+            funds.available.take_if(|_| has_ended);
             if patience.is_zero() || (funds.pending > 0 && funds.available.is_some()) {
                 return funds;
             }
-            let ask = |it: Node| async move { Ok(it.client.balance(&address).await?) };
-            let said =
-                timeout_at(deadline, self.core.members.ask(ask)).await.ok().and_then(|it| it.ok());
+            let asking = self.said_balance(address, Asset::COIN);
+            let said = timeout_at(deadline, asking).await.ok().and_then(|it| it.ok());
             said.map_or(funds, |it| Funds {
                 available: Some(u128::from(it.amount) + u128::from(it.returned.unwrap_or(0))),
                 free_entries: it.entries as usize,
