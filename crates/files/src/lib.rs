@@ -19,7 +19,7 @@ pub use found::Found;
 pub use keys::*;
 pub use own_secrets::*;
 pub use payout::*;
-pub use settlement::{SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement};
+pub use settlement::{SETTLED_MS_FILE, SETTLEMENT_FILE, STAYERS_FILE, Settlement};
 pub use text::*;
 
 /// Changes when the machine restarts, and so when unsynced writes may have been lost.

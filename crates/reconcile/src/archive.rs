@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::ShownManifest;
 use headwater_files::{
-    Found, Readers, SETTLED_MS_FILE, SETTLEMENT_FILE, Settlement, pretty_json, read_json,
-    read_manifest, replace, write_new,
+    Found, Readers, SETTLED_MS_FILE, SETTLEMENT_FILE, STAYERS_FILE, Settlement, pretty_json,
+    read_json, read_manifest, replace, write_new,
 };
-use headwater_format::{Ancestor, AppliedRound, Certificate, Header, Manifest, Round, decode};
+use headwater_format::{
+    Ancestor, AppliedRound, Certificate, Header, Manifest, PublicKey, Round, decode,
+};
 use headwater_store::{PartName, decode_part, encode_part};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest.json";
@@ -183,6 +185,18 @@ impl Archive {
     pub(crate) fn settled_ms(&self) -> Result<Option<u64>> {
         let path = self.folder.join(SETTLED_MS_FILE);
         path.try_exists()?.then(|| headwater_files::read_json(&path)).transpose()
+    }
+
+    /// None unless it was a stay that settled it.
+    pub(crate) fn stayers(&self) -> Result<Option<Vec<PublicKey>>> {
+        let path = self.folder.join(STAYERS_FILE);
+        path.try_exists()?.then(|| read_json(&path)).transpose()
+    }
+
+    /// Call it before [`Self::settle`].
+    pub(crate) fn note_stayers(&self, stayers: &[PublicKey]) -> Result<()> {
+        replace(&self.folder.join(STAYERS_FILE), pretty_json(&stayers), Readers::OwnerOnly)?;
+        Ok(())
     }
 
     /// Some of the rounds above `after`, ending with a certificate. Checked only for damage.

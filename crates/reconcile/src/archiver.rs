@@ -21,6 +21,7 @@ use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
 use crate::saved::require_saved;
 use crate::source::{fetch_ancestors, fetch_rounds, newest_saved, recent_certificate};
+use crate::stays::Stays;
 use crate::trust::{Settled, settled_header, settlement};
 
 /// Rounds are written once they are this large or this old.
@@ -248,6 +249,9 @@ impl Archiver {
             "the head has settled on snapshot {}, which this node lacks: use another",
             header.number
         );
+        if let Some(stay) = Stays::of(self.archive.manifest(), self.ledger.as_ref()).await?.stop {
+            self.archive.note_stayers(&stay.stayers)?;
+        }
         self.archive.settle(certificate, time_ms)?;
         Ok(true)
     }

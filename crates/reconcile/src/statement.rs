@@ -129,7 +129,7 @@ impl Statement {
     /// A missing bound is that end of the source's history.
     pub async fn new(source: Source, from: Option<Bound>, to: Option<Bound>) -> Result<Self> {
         let (manifest, source) = (source.manifest().await?, Arc::new(source));
-        let stays = Arc::new(Stays::of(&manifest, source.ledger()).await?);
+        let stays = Arc::new(Stays::at(&source, &manifest).await?);
         let (kept, whole_until_ms) = reach(&source, (&manifest, &stays), from, to).await?;
         ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
         let (first, last, doubtful_times) =

@@ -6,6 +6,8 @@ use headwater_format::{EndedLife, Header, HeaderRef, Manifest, PublicKey};
 use headwater_ledger_net::{LedgerClient, Reached};
 use headwater_store::Party;
 
+use crate::{Source, Trust};
+
 #[derive(Clone)]
 pub(crate) struct Stay {
     /// The header on which it has settled a life.
@@ -14,7 +16,7 @@ pub(crate) struct Stay {
     pub first_signed: u64,
     /// Of its block. Only the main ledger tells that.
     pub time_ms: Option<u64>,
-    stayers: Vec<PublicKey>,
+    pub stayers: Vec<PublicKey>,
 }
 
 impl Stay {
@@ -60,6 +62,19 @@ impl Stays {
         });
         let passed = manifest.stays().filter_map(|(next, _)| Stay::of(next, ended(next))).collect();
         Ok(Self { passed, stop })
+    }
+
+    /// With no ledger, the firm's own archive says whether a stay has ended it.
+    pub async fn at(source: &Source, manifest: &Manifest) -> Result<Self> {
+        let mut stays = Self::of(manifest, source.ledger()).await?;
+        if let Source::Archive(archive, Trust { ledger: None, is_own_member: true, .. }) = source
+            && let Some((last, stayers)) = archive.settled_header().zip(archive.stayers()?)
+        {
+            let (last, time_ms) = (last.reference(), archive.settled_ms()?);
+            // No reader of this archive gets to the rounds that follow.
+            stays.stop = Some(Stay { last, first_signed: u64::MAX, time_ms, stayers });
+        }
+        Ok(stays)
     }
 
     /// By their own time, a payout would fall into a statement that is already closed.

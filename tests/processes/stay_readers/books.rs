@@ -161,5 +161,11 @@ async fn the_lost_firms_books_end_with_its_payout_and_its_receipts_need_no_new_m
     for source in ["", "--own-member", "--archive books --manifest manifest.json"] {
         assert_eq!(desk.statements(&format!("{own} {source}")).unwrap(), expected, "{source}");
     }
+    let with_no_ledger = |whose| {
+        let options = "--archive books --manifest manifest.json --own-member --out alone.json";
+        try_run(&desk.folder, &format!("statement {whose} {options}"))
+    };
+    with_no_ledger(own).unwrap();
+    assert_says(with_no_ledger(net.address(member(0))), "with this owner in it");
     Ok(())
 }
