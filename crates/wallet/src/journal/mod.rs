@@ -99,6 +99,7 @@ impl Journal {
         fill(folder, &mut cache)?;
         cache.write(true)?;
         drop(cache);
+        old_store::keep_out(&draft)?;
         let orders = folder.join("new-orders");
         Log::write::<Task>(&orders, head, &[])?;
         move_folder(&draft, &folder.join(CACHE_FOLDER))?;
@@ -152,6 +153,7 @@ impl Journal {
         create_folder(folder, Readers::OwnerOnly)?;
         let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
         let mut contents = Contents::open(folder, Some(head), Kind::Service(accounts))?;
+        old_store::keep_out(&folder.join(CACHE_FOLDER))?;
         let seal =
             Seal::open(folder, (!contents.may_have_forgotten).then(|| contents.cache.sum()))?;
         contents.may_have_forgotten = seal.is_broken();

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use headwater_book::{Cache, Durable, Rows, Written};
+use headwater_files::{Readers, create_folder, replace};
 use headwater_table::Table;
 
 use super::store::ROWS_FOLDER;
@@ -13,6 +14,10 @@ use super::{OLD_TABLE, Store, move_folder};
 pub const TABLE: &str = "book";
 const DRAFT_FOLDER: &str = "new-rows";
 const TABLES_FOLDER: &str = "keyspaces";
+/// The old store reads this file before it changes anything.
+const VERSION: &str = "version";
+const NOTICE: &str = "Releases before 0.10.0 would drop this journal's pending orders and sub-accounts. \
+                      This folder makes them refuse it. Keep it, and run a later release.\n";
 
 pub struct OldStore(Table);
 
@@ -57,6 +62,17 @@ pub fn carry_over(cache: &Path) -> io::Result<bool> {
     old_files.iter().try_for_each(|name| remove(&cache.join(name))).map(|()| true)
 }
 
+/// Those releases take a file of orders that they cannot read for a damaged one, and replace it. They
+/// stop only at an error of the system's, which a folder in place of [`VERSION`] gives them.
+pub fn keep_out(cache: &Path) -> anyhow::Result<()> {
+    let notice = cache.join(VERSION).join("README");
+    if !notice.try_exists()? {
+        create_folder(&cache.join(VERSION), Readers::OwnerOnly)?;
+        replace(&notice, NOTICE, Readers::OwnerOnly)?;
+    }
+    Ok(())
+}
+
 fn files_in(cache: &Path) -> io::Result<Vec<String>> {
     let mut names = Vec::new();
     for entry in cache.try_exists()?.then(|| fs::read_dir(cache)).transpose()?.into_iter().flatten()
@@ -64,6 +80,7 @@ fn files_in(cache: &Path) -> io::Result<Vec<String>> {
         names.extend(entry?.file_name().into_string());
     }
     let is_log = |it: &str| it.strip_suffix(".jnl").is_some_and(|it| it.parse::<u64>().is_ok());
-    names.retain(|it| is_log(it) || [TABLES_FOLDER, "version", "lock"].contains(&&it[..]));
+    let is_version = |it: &str| it == VERSION && !cache.join(it).is_dir();
+    names.retain(|it| is_log(it) || is_version(it) || [TABLES_FOLDER, "lock"].contains(&&it[..]));
     Ok(names)
 }

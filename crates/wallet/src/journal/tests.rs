@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 
 use headwater_book::{Durable, IdHash, Rows, Source};
@@ -171,6 +172,23 @@ fn a_file_of_orders_that_has_grown_ahead_has_them_all_and_no_damage() {
     assert_eq!((contents.tasks, contents.damage), (tasks, vec![]));
 }
 
+#[test]
+fn a_journal_that_was_made_or_opened_here_is_refused_by_the_store_of_earlier_releases() {
+    let folder = tempfile::tempdir().unwrap();
+    let is_refused = || {
+        let opened = headwater_table::Table::open(&folder.path().join(CACHE_FOLDER), "book");
+        // Those releases go on after what they take for damage.
+        opened.is_err_and(|it| it.kind() != ErrorKind::InvalidData)
+    };
+    create(folder.path()).unwrap();
+    assert!(is_refused());
+    put_into_old_store(folder.path(), |_| false);
+    open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();
+    assert!(is_refused());
+    let Contents { tasks, damage, .. } = open(folder.path()).unwrap().1;
+    assert_eq!((tasks, damage), (vec![task("pending")], vec![]));
+}
+
 /// As releases 0.8.0 and 0.9.0 kept it, with the row that `is_lost` left out.
 fn put_into_old_store(folder: &Path, is_lost: impl Fn(&[u8]) -> bool) {
     let (path, mut rows) = (folder.join(CACHE_FOLDER), std::collections::BTreeMap::new());
@@ -192,7 +210,8 @@ fn a_cache_in_the_old_store_is_carried_over_whole_wherever_that_is_interrupted()
     for _ in 0..2 {
         let Contents { cache, damage, may_have_forgotten, .. } = open(folder.path()).unwrap().1;
         assert_eq!((cache.sum(), damage, may_have_forgotten), (sums[3], vec![], false));
-        assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+        let left = fs::read_dir(&path).unwrap().map(|it| it.unwrap().file_name());
+        assert_eq!(BTreeSet::from_iter(left), ["rows".into(), "version".into()].into());
         copy_folder(&old.path().join("keyspaces"), &path.join("keyspaces"));
     }
 }
