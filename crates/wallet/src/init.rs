@@ -11,10 +11,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_book::{Fact, Note};
 use headwater_format::{HeadId, PublicKey};
+use headwater_inquiry::{Proofs, ask};
 use tokio::time::timeout;
 
 use crate::earlier_heads::EarlierHeads;
-use crate::{Journal, Node, Setup, learnt};
+use crate::verifier::Contact;
+use crate::{Journal, Setup, learnt};
 
 pub(crate) const BOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -118,10 +120,10 @@ impl Setup {
 
     /// None if no service has begun one.
     async fn book_start(&self) -> Result<Option<BookStart>> {
-        let ((members, _senders), verifier) = (self.members(), &self.verifier);
+        let (members, _senders) = self.members();
         for account in self.addresses().into_values() {
-            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
-            let Some(book) = members.ask(ask).await?.record.book else { continue };
+            let record = |it: Contact| async move { it.record(account).await };
+            let Some(book) = ask(&members, record).await?.record.book else { continue };
             let page = members.page_of_book(book, <_>::default()).await?;
             if let Some(until_ms) = page.gone_until_ms {
                 return Ok(Some(BookStart::Gone { until_ms }));

@@ -208,7 +208,8 @@ async fn the_wallets_of_a_member_that_is_left_out_end_its_orders_at_any_node() -
     net.pay(member(1), Output::new(5, net.address(member(2)))).await?;
     // It has no node of its own, so it reads every round.
     assert_eq!(ending(&look(&firm, "waiting").await), "head_settled");
-    let fresh = firm.serve("fresh", &firm.config_of_copy(), init).await;
+    let fresh =
+        firm.serve("fresh", &firm.config_of_copy(), |home| _ = run(home, "wallet init")).await;
 
     net.member(member(0)).start()?;
     let mut config = firm.config.clone();

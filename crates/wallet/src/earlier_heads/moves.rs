@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use super::EarlierHeads;
 use crate::init::BOOK_PATIENCE;
-use crate::{Node, Setup, doubled, keys};
+use crate::{Setup, doubled, keys};
 
 /// It has the debts of the moves that have begun.
 const DEBTS_FILE: &str = "debts";
@@ -45,9 +45,10 @@ impl Setup {
         let ((members, _senders), verifier) = (self.members(), &self.verifier);
         for Due { account, debt, .. } in due.iter().filter(has_begun) {
             let old = account.named(debt.old_head);
-            let ask = |it: Node| async move { verifier.has_moved(&it.client, old).await };
-            let has_moved =
-                timeout(BOOK_PATIENCE, members.ask(ask)).await.map_err(anyhow::Error::from);
+            let ask = |it| async move { verifier.had_moved(&it, old).await };
+            let has_moved = timeout(BOOK_PATIENCE, headwater_inquiry::ask(&members, ask))
+                .await
+                .map_err(anyhow::Error::from);
             let has_moved = has_moved.flatten().context(
                 "this start needs a member, to show that the `wallet move` which made the journal has \
                  finished. The journal is left as it is",
