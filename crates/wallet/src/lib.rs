@@ -30,6 +30,7 @@ mod mates;
 mod mistakes;
 mod nodes;
 mod partner;
+mod payout_news;
 mod questions;
 #[cfg(test)]
 mod read_errors;

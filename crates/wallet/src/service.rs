@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use headwater_book::{Config, Effects, Event, PayoutNews, Role, Signer, Task};
+use headwater_book::{Config, Effects, Role, Signer, Task};
 use headwater_http::{Server, on_hangup};
 use tokio::sync::watch;
 use tracing::error;
@@ -104,6 +104,7 @@ impl Service {
             keeper,
         )?;
         core.wallet().note_start(crate::Time::now().0);
+        core.wallet().await_ledger();
         core.wallet().set_earlier_formers(earlier.formers);
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_tokens_from(&path)?;
@@ -170,7 +171,7 @@ impl Service {
                 _ = keys::follow_changes(&service, &path) => has_ended("following changes of key"),
                 _ = callers::follow_reloads(reloads, &service.core) => has_ended("following its tokens"),
                 () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
-                _ = tell_payout_news(&service) => has_ended("following the main ledger"),
+                _ = crate::payout_news::keep_telling(&service.core) => has_ended("following the main ledger"),
                 why = service.sub_accounts.failure() => Err(why),
                 failed = learnt::keep_saving(&self.folder, verifier) => failed,
                 never = records::keep_saving(&self.folder, &service.core.members) => match never {},
@@ -179,15 +180,6 @@ impl Service {
         self.core.run(self.remotes, self.verifier.clone(), serving).await?;
         records::save(&self.folder, &self.verifier).await;
         learnt::save(&self.folder, &self.verifier.learnt())
-    }
-}
-
-/// No member has a part in it, so a wallet that reaches none still stops taking orders.
-async fn tell_payout_news(service: &ServiceState) -> Option<()> {
-    let mut news = PayoutNews::default();
-    loop {
-        news = service.core.members.verifier.payout_news(news).await?;
-        service.core.tell(Event::PayoutNews(news)).await;
     }
 }
 

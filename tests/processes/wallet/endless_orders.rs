@@ -159,3 +159,24 @@ async fn a_new_order_with_no_date_ends_in_a_head_that_has_settled() {
         "known issue: a new order with no date never ends after a settlement"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_that_starts_after_the_settlement_hears_the_ledger_before_it_takes_an_order() {
+    let (firm, _) = just_settled().await;
+    let (admin, ledger) = (firm.net.ledger_admin().unwrap(), firm.net.ledger().unwrap());
+    firm.process.stop().await.unwrap();
+    admin.mine(headwater_format::limits::FINALITY_BLOCKS).await.unwrap();
+    // So that the ledger's is the only word that it can get.
+    firm.net.members().for_each(|(_, it)| it.kill());
+    ledger.pause();
+    firm.crash().await;
+    let mut order = firm.order("new", 5);
+    order["created_at"] = json!(Time::now());
+    let answering = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        ledger.resume();
+    };
+    let (reply, ()) =
+        tokio::join!(firm.call(Method::POST, "/v1/payments?wait_ms=0", &order), answering);
+    assert_eq!(reply["error"]["code"], "not_ready", "{reply}");
+}

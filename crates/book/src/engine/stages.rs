@@ -22,6 +22,12 @@ impl<R: Rows> Engine<R> {
         self.reader.note_start(wall_ms);
     }
 
+    /// For a service that is about to ask the main ledger. It takes no new id until it gets
+    /// [`Event::PayoutNews`], as one that came after the firm's payout could never end.
+    pub fn await_ledger(&mut self) {
+        self.reader.awaits_ledger = true;
+    }
+
     /// With the manifest that the wallet goes by. A stay drops the entries of other owners than the stayers.
     pub fn follow_stays(&mut self, manifest: &Manifest) {
         if self.reader.stays.follow(manifest) {

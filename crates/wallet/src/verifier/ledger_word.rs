@@ -161,6 +161,12 @@ impl LedgerWord {
         Ok(())
     }
 
+    /// Returns once the ledger has answered a new question, or has failed to.
+    pub async fn ask_once(&self) {
+        let _turn = self.asking.lock().await;
+        let _ = self.ask(Instant::now()).await;
+    }
+
     pub async fn keep_asking(&self) {
         loop {
             self.refresh();

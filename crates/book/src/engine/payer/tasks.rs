@@ -221,6 +221,7 @@ impl<R: Rows> Engine<R> {
                 self.refuse_to_fail(task, true)
             }
             _ if is_look => Some(Refusal::NotFound),
+            _ if self.reader.awaits_ledger => Some(Refusal::CatchingUp),
             // A command keeps no order, and waits for the outcome.
             _ if self.reader.is_settling
                 && !self.reader.status.is_some_and(|it| it.is_saving)

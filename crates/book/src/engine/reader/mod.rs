@@ -58,6 +58,8 @@ pub struct Reader<R> {
     pub(super) status: Option<HeadStatus>,
     /// See [`PayoutNews::is_on_tip`].
     pub(super) is_settling: bool,
+    /// It has yet to get its first [`PayoutNews`].
+    pub(super) awaits_ledger: bool,
     pub(super) accounts: accounts::Accounts,
     pub(super) stage: Stage,
     pub(super) preparation: preparing::Preparation,
@@ -98,6 +100,7 @@ impl<R: Rows> Reader<R> {
             now_ms: 0,
             status: None,
             is_settling: false,
+            awaits_ledger: false,
             accounts: accounts::Accounts::new(config.signers),
             stage: Stage::Asking,
             preparation: Default::default(),

@@ -17,7 +17,7 @@ pub const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
 
 impl<R: Rows> Reader<R> {
     pub(crate) fn on_payout_news(&mut self, news: PayoutNews) {
-        self.is_settling = news.is_on_tip;
+        (self.is_settling, self.awaits_ledger) = (news.is_on_tip, false);
         if !mutant("wallet-fails-only-what-the-settlement-has-overtaken") {
             self.memory.not_final_ms = self.memory.not_final_ms.max(news.not_final_ms);
         }

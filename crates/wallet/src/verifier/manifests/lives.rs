@@ -35,6 +35,13 @@ impl Verifier {
         }
     }
 
+    /// By a new question to the main ledger, unless that fails.
+    pub(crate) async fn fresh_payout_news(&self, book: Option<BookOwner>) -> PayoutNews {
+        book.into_iter().for_each(|it| self.note_owners(vec![it.key]));
+        self.word.ask_once().await;
+        self.word.known.borrow().payout
+    }
+
     /// Waits until the main ledger's news of the payout is no longer `told`.
     pub(crate) async fn payout_news(&self, told: PayoutNews) -> Option<PayoutNews> {
         let mut known = self.word.known.subscribe();
