@@ -41,10 +41,16 @@ export async function call<S extends z.ZodType>(
   }
 }
 
-export function callForBytes(nodes: Nodes, target: string, sending: Sending): Promise<Buffer> {
-  return send(nodes, target, sending, (got) => {
+/** For bytes that are proven to exist. A node whose bytes fail `check` is passed over. */
+export function callForProven<T>(
+  nodes: Nodes,
+  target: string,
+  sending: Sending,
+  check: (bytes: Buffer) => T,
+): Promise<T> {
+  return send(nodes, target, { ...sending, mustExist: true }, (got) => {
     if (!got.ok) read(ErrorBody, got);
-    return got.bytes;
+    return check(got.bytes);
   });
 }
 
@@ -62,6 +68,8 @@ async function send<T>(
     } catch (error) {
       const [pause, isRead] = [pauseMs(failures), !sending.method && !sending.body];
       const mayWait = isRead && error instanceof ApiError && error.code === "rate_limited";
+      // A liar could say this for ever.
+      if (mayWait && nodes.areSeveral) nodes.moveOn();
       if (!mayWait || sending.signal?.aborted || performance.now() + pause >= end) throw error;
       await sleep(pause);
     }

@@ -268,8 +268,9 @@ export class Client {
   }
 
   #ifProven(answer: replies.Answer, id: string, transfer?: Transfer): Promise<replies.Answer> {
-    const deadline = performance.now() + this.#timeoutMs;
+    const [deadline, source] = [performance.now() + this.#timeoutMs, this.#nodes.lastUsed];
     return this.#proven(answer, id, transfer, deadline).catch((error: unknown) => {
+      this.#nodes.moveOn(source);
       const { message } = ownError(error);
       return { id, outcome: "unknown", final: false, code: "unproven", message };
     });
@@ -352,6 +353,8 @@ export class Client {
       }
       const pause = Math.max(leastPause, began + pauseMs(failures) - performance.now());
       if (!canRetry || performance.now() + pause >= deadline) {
+        // The next call must not spend its time at the same node.
+        this.#nodes.moveOn(source);
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
       // Any refusal but `stalled` shows a node that is not cut off.

@@ -35,6 +35,8 @@ export interface Sending {
   /** Each try that fails adds to this. */
   misses?: HeadwaterError[];
   mostBytes?: number;
+  /** What it asks for is proven to exist, so no refusal counts while another node is sending it. */
+  mustExist?: boolean;
 }
 
 export interface Reply {
@@ -43,11 +45,19 @@ export interface Reply {
   bytes: Buffer;
 }
 
+/** The time that a reply's body has earned by arriving. It may use none of that after `cutoff`. */
+interface Progress {
+  until: number;
+  cutoff: number;
+}
+
 /** A node that fails a request or is slow is left for the next. */
 export class Nodes {
   /** The one that answered last comes first. */
   #urls: string[];
   #used = "";
+  /** Unlike `areSeveral`, this holds for the copies from `each` too. */
+  #othersWait: boolean;
   readonly #connections = new Connections();
   readonly #token: string;
   readonly timeoutMs: number;
@@ -61,6 +71,7 @@ export class Nodes {
     }
     this.#token = token.trim();
     this.timeoutMs = timeoutMs;
+    this.#othersWait = this.areSeveral;
   }
 
   get areSeveral(): boolean {
@@ -84,7 +95,11 @@ export class Nodes {
 
   /** Every node by itself. */
   each(timeoutMs: number): Nodes[] {
-    return this.#urls.map((url) => new Nodes([url], this.#token, timeoutMs));
+    return this.#urls.map((url) => {
+      const one = new Nodes([url], this.#token, timeoutMs);
+      one.#othersWait = this.#othersWait;
+      return one;
+    });
   }
 
   /**
@@ -104,7 +119,12 @@ export class Nodes {
     throw refusals.reduce((best, it) => (rank(it) > rank(best) ? it : best));
   }
 
-  /** Patience doubles while nodes are slow. An error is thrown only if none does better. */
+  /**
+   * Patience doubles while nodes are slow. An error is thrown only if none does better.
+   *
+   * A reply that keeps arriving outlasts its patience only if no other node waits for its turn.
+   * Otherwise it earns all nodes another try, so a long reply passes in the end.
+   */
   async request<T>(target: string, sending: Sending, read: (reply: Reply) => T): Promise<T> {
     const { waitMs = 0, signal } = sending;
     const began = performance.now();
@@ -119,22 +139,28 @@ export class Nodes {
       // A late reply of the first node must not bring other calls back to it.
       if (url !== first) this.#startAt(this.#urls.indexOf(url));
     };
+    const arriving = new Set<string>();
     for (let order = this.#urls; ; patienceMs *= 2) {
       const slow: string[] = [];
       for (const url of order) {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) throw failure;
+        const progress = { until: 0, cutoff: this.#othersWait ? 0 : deadline };
         try {
           const timeoutMs = Math.min(waitMs + patienceMs, leftMs);
-          const reply = read(await this.#send(url, target, sending, timeoutMs, deadline));
+          const reply = read(await this.#send(url, target, sending, timeoutMs, progress));
           stayAt(url);
           return reply;
         } catch (error) {
           if (!(error instanceof HeadwaterError)) throw error;
           sending.misses?.push(error);
-          if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
+          arriving.delete(url);
+          if (error.cause instanceof Error && error.cause.name === "AbortError") {
+            slow.push(url);
+            if (progress.until > performance.now()) arriving.add(url);
+          }
           if (failure === late || rank(error) >= rank(failure)) failure = error;
-          if (rank(error) >= Rank.request) {
+          if (rank(error) >= Rank.request && !(sending.mustExist && arriving.size > 0)) {
             stayAt(url);
             throw error;
           }
@@ -144,7 +170,7 @@ export class Nodes {
       }
       const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.timeoutMs;
       if (slow.length === 0 || !this.areSeveral || signal?.aborted) throw failure;
-      if (performance.now() >= began + waitMs + inAllMs) throw failure;
+      if (arriving.size === 0 && performance.now() >= began + waitMs + inAllMs) throw failure;
       order = [...order.filter((url) => !slow.includes(url)), ...slow];
     }
   }
@@ -158,21 +184,20 @@ export class Nodes {
     target: string,
     { body, head, asOf, signal, method, mostBytes = MOST_REPLY_BYTES }: Sending,
     timeoutMs: number,
-    deadline: number,
+    progress: Progress,
   ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
     const request = new AbortController();
     const abort = () => {
       request.abort();
     };
-    let earned = 0;
     const noteProgress = (bytes: number) => {
       const now = performance.now();
-      earned = Math.max(earned, now) + bytes / SLOWEST_BYTES_PER_MS;
-      earned = Math.min(earned, now + this.timeoutMs, deadline);
+      const earned = Math.max(progress.until, now) + bytes / SLOWEST_BYTES_PER_MS;
+      progress.until = Math.min(earned, now + this.timeoutMs);
     };
     const abortUnlessMoving = () => {
-      const leftMs = earned - performance.now();
+      const leftMs = Math.min(progress.until, progress.cutoff) - performance.now();
       if (leftMs >= 1) timer = setTimeout(abortUnlessMoving, leftMs);
       else abort();
     };

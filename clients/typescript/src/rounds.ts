@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import * as P from "micro-packed";
 
 import { ADDRESS_FIELDS } from "./address.js";
-import { call, callForBytes } from "./calls.js";
+import { call, callForProven } from "./calls.js";
 import { ensure, Invalid } from "./errors.js";
 import { hasApplied, type Header, headerHash, readHeader } from "./header.js";
 import type { Nodes } from "./nodes.js";
@@ -64,9 +64,14 @@ export async function savedRound(nodes: Nodes, trust: Trust, number: number): Pr
   // Nothing in it can be checked until all is parsed, so the proven header bounds its size.
   const ownBytes = BYTES_BESIDE + saved.transfer_count * BYTES_FOR_EACH;
   const mostBytes = Math.min(MOST_BYTES, ownBytes + BYTES_AFTER);
-  const bytes = await callForBytes(nodes, `/v1/excerpts?snapshots=${number}`, { head, mostBytes });
-  const { header, events, transfers, record } = decoded(bytes.subarray(0, ownBytes), number);
-  ensure(headerHash(header) === headerHash(saved), "Proof", `that is not snapshot ${number}`);
+  return callForProven(nodes, `/v1/excerpts?snapshots=${number}`, { head, mostBytes }, (bytes) =>
+    checked(bytes.subarray(0, ownBytes), number, headerHash(saved), manifest),
+  );
+}
+
+function checked(bytes: Buffer, number: number, hash: string, manifest: Manifest): Round {
+  const { header, events, transfers, record } = decoded(bytes, number);
+  ensure(headerHash(header) === hash, "Proof", `that is not snapshot ${number}`);
   ensure(header.version !== 1, "Version", "a header of version 1 does not show who paid");
   // The hash has the debits as one list, so this is what ties each to its transfer.
   const isShaped = transfers.every(

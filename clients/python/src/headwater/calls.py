@@ -87,13 +87,18 @@ def call(
         return cast(_Reply, lack.answer)
 
 
-def call_for_bytes(nodes: Nodes, target: str, head: str, most_bytes: int) -> bytes:
-    def read(status: int, data: bytes) -> bytes:
+def call_for_proven(
+    nodes: Nodes, target: str, head: str, most_bytes: int, check: Callable[[bytes], _Read]
+) -> _Read:
+    """For bytes that are proven to exist. A node whose bytes fail `check` is passed over."""
+
+    def read(status: int, data: bytes) -> _Read:
         if status >= 300:
             _read(ErrorBody, None, status, data)
-        return data
+        return check(data)
 
-    request = Request("GET", target, {"Headwater-Head": head}, None, 0, math.inf, most_bytes)
+    headers = {"Headwater-Head": head}
+    request = Request("GET", target, headers, None, 0, math.inf, most_bytes, must_exist=True)
     return _send(nodes, request, read, [])
 
 
@@ -109,11 +114,12 @@ def _send(
         try:
             return nodes.request(request, read, misses)
         except ApiError as error:
-            may_wait, pause_s = (
-                request.method == "GET" and error.code == "rate_limited",
-                next(pauses),
-            )
-            if not may_wait or time.monotonic() + pause_s >= end:
+            if request.method != "GET" or error.code != "rate_limited":
+                raise
+            # A liar could say this for ever.
+            if nodes.are_several:
+                nodes.move_on()
+            if time.monotonic() + (pause_s := next(pauses)) >= end:
                 raise
         time.sleep(pause_s)
 

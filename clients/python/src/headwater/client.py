@@ -252,9 +252,11 @@ class Client(Connected):
     def _if_proven(
         self, answer: Answer, transfer_id: str, transfer: Transfer | None = None
     ) -> Answer:
+        source = self._nodes.last_used
         try:
             self._prove(answer, transfer_id, transfer, time.monotonic() + self._timeout_s)
         except Unproven as error:
+            self._nodes.move_on(source)
             return Answer(
                 id=transfer_id, outcome="unknown", final=False, code="unproven", message=str(error)
             )
@@ -336,6 +338,8 @@ class Client(Connected):
                 least_pause_s = advised_s(last.retry_after_ms)
             pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
+                # The next call must not spend its time at the same node.
+                self._nodes.move_on(source)
                 return Undecided(transfer_id, last)
             # Any refusal but `stalled` shows a node that is not cut off.
             is_judged = (

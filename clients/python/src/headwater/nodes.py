@@ -41,6 +41,8 @@ class Request:
     wait_s: float
     deadline: float
     most_bytes: int = MOST_REPLY_BYTES
+    # What it asks for is proven to exist, so no refusal counts while another node is sending it.
+    must_exist: bool = False
 
 
 class _Rank(IntEnum):
@@ -79,6 +81,8 @@ class Nodes:
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError("a token is one word: the contents of its file")
         self.are_several = len(self._urls) > 1
+        # Unlike `are_several`, this holds for the copies from `each` too.
+        self._others_wait = self.are_several
         self._current, self.timeout_s = 0, timeout_s
         self._headers = {"Authorization": f"Bearer {token}"}
         trust = ssl.create_default_context(cafile=ca_file and os.fspath(ca_file))
@@ -131,6 +135,9 @@ class Nodes:
     ) -> _Reply:
         """Patience doubles while nodes are slow. An error is raised only if none does better.
 
+        A reply that keeps arriving outlasts its patience only if no other node waits for its turn.
+        Otherwise it earns all nodes another try, so a long reply passes in the end.
+
         `read` takes a reply's status and body. Each try that fails adds to `misses`.
         """
         first, count, began = self._current, len(self._urls), time.monotonic()
@@ -140,6 +147,7 @@ class Nodes:
         deadline = max(request.deadline, began) + GRACE_S
         late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         failure: HeadwaterError = late
+        arriving: set[int] = set()
         while True:
             slow: set[int] = set()
             for index in order:
@@ -147,15 +155,19 @@ class Nodes:
                     raise failure
                 timeout_s, self._used.index = min(request.wait_s + patience_s, left_s), index
                 due = time.monotonic() + timeout_s
+                PROGRESS.until, PROGRESS.cutoff = 0, due if self._others_wait else deadline
                 try:
-                    reply = read(*self._send(index, request, timeout_s, deadline))
+                    reply = read(*self._send(index, request, timeout_s))
                 except HeadwaterError as error:
                     misses.append(error)
+                    arriving.discard(index)
                     if time.monotonic() >= due:
                         slow.add(index)
+                        if isinstance(error, Unreachable) and PROGRESS.until > time.monotonic():
+                            arriving.add(index)
                     if failure is late or _rank(error) >= _rank(failure):
                         failure = error
-                    if _rank(error) < _Rank.REQUEST:
+                    if _rank(error) < _Rank.REQUEST or (request.must_exist and arriving):
                         self._pools[self._urls[index]].renew()
                         continue
                     if index != first:
@@ -167,14 +179,12 @@ class Nodes:
                 return reply
             in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self.timeout_s
             is_over = time.monotonic() >= began + request.wait_s + in_all_s
-            if is_over or not (slow and self.are_several):
+            if (is_over and not arriving) or not (slow and self.are_several):
                 raise failure
             order.sort(key=slow.__contains__)
             patience_s *= 2
 
-    def _send(
-        self, index: int, request: Request, timeout_s: float, deadline: float
-    ) -> tuple[int, bytes]:
+    def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
         url, data = self._urls[index], bytearray()
         try:
             with (
@@ -193,7 +203,7 @@ class Nodes:
             ):
                 while piece := response.read1(_PIECE_BYTES):
                     data += piece
-                    PROGRESS.note(len(piece), self.timeout_s, deadline)
+                    PROGRESS.note(len(piece), self.timeout_s)
                     if len(data) > request.most_bytes:
                         raise Unreachable(f"the reply from {url} is too long: check the URL")
                 return response.status, bytes(data)

@@ -23,11 +23,13 @@ class _Progress(threading.local):
     """The time that the body of a thread's present reply has earned by arriving."""
 
     until = 0.0
+    # It may use none of that time after this.
+    cutoff = 0.0
 
-    def note(self, count: int, longest_gap_s: float, deadline: float) -> None:
+    def note(self, count: int, longest_gap_s: float) -> None:
         now = time.monotonic()
         earned = max(self.until, now) + count / _SLOWEST_BYTES_PER_S
-        self.until = min(earned, now + longest_gap_s, deadline)
+        self.until = min(earned, now + longest_gap_s)
 
 
 PROGRESS = _Progress()
@@ -36,13 +38,14 @@ PROGRESS = _Progress()
 class _WhileMoving(io.RawIOBase):
     def __init__(self, raw: io.RawIOBase, source: socket.socket) -> None:
         self._raw, self._source = raw, source
-        self._due, PROGRESS.until = time.monotonic() + (source.gettimeout() or 0), 0
+        self._due = time.monotonic() + (source.gettimeout() or 0)
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int | None:
-        if (left_s := max(self._due, PROGRESS.until) - time.monotonic()) <= 0:
+        earned = min(PROGRESS.until, PROGRESS.cutoff)
+        if (left_s := max(self._due, earned) - time.monotonic()) <= 0:
             raise TimeoutError("the reply is still arriving")
         self._source.settimeout(left_s)
         return self._raw.readinto(buffer)

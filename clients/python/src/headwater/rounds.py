@@ -7,7 +7,7 @@ from typing import Any
 import construct as c
 
 from . import wire
-from .calls import call, call_for_bytes
+from .calls import call, call_for_proven
 from .errors import Invalid, require
 from .header import Header, PublicHeader
 from .nodes import Nodes
@@ -50,9 +50,16 @@ def saved_round(nodes: Nodes, trust: Trust, number: int) -> Round:
     # Nothing in it can be checked until all is parsed, so the proven header bounds its size.
     own_bytes = _BYTES_BESIDE + saved.transfer_count * _BYTES_FOR_EACH
     most_bytes = min(_MOST_BYTES, own_bytes + _BYTES_AFTER)
-    data = call_for_bytes(nodes, f"/v1/excerpts?snapshots={number}", head, most_bytes)
+    path = f"/v1/excerpts?snapshots={number}"
+    return call_for_proven(
+        nodes, path, head, most_bytes, lambda data: _checked(data[:own_bytes], saved, manifest)
+    )
+
+
+def _checked(data: bytes, saved: Header | PublicHeader, manifest: Manifest) -> Round:
+    number = saved.number
     try:
-        shown = wire.EXCERPT.parse(data[:own_bytes])
+        shown = wire.EXCERPT.parse(data)
         header = Header.model_validate(wire.plain(shown.header))
     except (c.ConstructError, ValueError) as error:
         raise Invalid("Undecodable", f"snapshot {number} is garbled") from error
