@@ -55,7 +55,8 @@ pub async fn answer<All: Members>(members: &All, question: &Question) -> Result<
             Event::Spends(spends::page(members, of.account, first, depth).await?)
         }
         Question::Entries { pocket, ref wanted } => {
-            listings::one(members, pocket, wanted, &Default::default()).await?.event(pocket)
+            let begun = listings::Begun::within(Default::default());
+            listings::one(members, pocket, wanted, &begun).await?.event(pocket)
         }
         Question::Offers { ticket, address, ref offers, asks_all } => {
             let said = open_offers(members, address, offers, asks_all).await?;

@@ -1,6 +1,10 @@
 //! What members say that an address has. Many sub-accounts share one request.
 
+mod budget;
+mod list;
 mod pages;
+
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use headwater_book::{Coin, Event, Listing, Pocket, Question, Teller, Wanted};
@@ -9,15 +13,17 @@ use headwater_mutants::mutant;
 
 use crate::asking::teller;
 use crate::{Member, Members, Sayings, SubLists, opinions};
+pub use budget::Budget;
+use list::List;
 pub use pages::Begun;
-use pages::{Heard, Next, Pages, add_up};
+use pages::{Heard, Next, Pages};
 
 pub type CursorOf<All> = <<All as Members>::Member as Sayings>::Cursor;
 
 /// One member's listing.
 pub struct Said {
     teller: Teller,
-    entries: Vec<Coin>,
+    entries: Arc<Vec<Coin>>,
     worth: u64,
     /// See [`Listing::unlisted`].
     unlisted: u64,
@@ -53,12 +59,9 @@ impl Group {
             ensure!(lists.len() == subs.len(), "it lists other sub-accounts");
             let teller = teller(members, &member);
             let said = |entries: Vec<_>| {
-                Ok(Said {
-                    teller,
-                    worth: add_up(0, account.address, &entries)?,
-                    entries,
-                    unlisted: 0,
-                })
+                let mut list = List::default();
+                list.add(entries, account.address)?;
+                Ok(Said { teller, entries: list.entries, worth: list.worth, unlisted: 0 })
             };
             lists.into_iter().map(|it| it.map(said).transpose()).collect::<Result<Vec<_>>>()
         };
@@ -132,7 +135,7 @@ impl Said {
     /// It sorts the entries, of which there may be millions.
     pub fn event(self, pocket: Pocket) -> Event {
         let Self { teller, entries, unlisted, .. } = self;
-        let listing = Listing { coins: entries.into_iter().collect(), unlisted, teller };
+        let listing = Listing { coins: entries.iter().copied().collect(), unlisted, teller };
         Event::Entries(pocket, Unproven::new(listing))
     }
 }
@@ -153,7 +156,8 @@ async fn entries<All: Members>(
             Next::Page(after) => member.entries(pocket, after).await.map(Heard::Page),
             Next::Balance => member.balance(pocket).await.map(Heard::Balance),
             Next::End { unlisted } => {
-                let (entries, worth) = begun.with(node, |it| (it.entries.clone(), it.worth));
+                let (entries, worth) =
+                    begun.with(node, |it| (it.list.entries.clone(), it.list.worth));
                 return Ok(Said { teller: teller(members, &member), entries, worth, unlisted });
             }
         };
@@ -170,7 +174,7 @@ fn a_richer_member_counts_only_if_money_lacks_and_it_is_not_passed_over() {
     let chosen = |enough, passed_over: &[usize]| {
         let said = |(member, worth)| {
             let teller = Teller { member, ..Teller::default() };
-            Said { teller, entries: Vec::new(), worth, unlisted: 0 }
+            Said { teller, entries: Arc::default(), worth, unlisted: 0 }
         };
         let wanted = Wanted { enough, is_decisive: true, passed_over: passed_over.into() };
         best([(1, 900), (0, 5)].map(said).into(), &wanted).teller.member

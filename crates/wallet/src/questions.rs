@@ -4,6 +4,7 @@ mod ahead;
 mod listings;
 mod patience;
 mod present;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,7 +17,7 @@ use headwater_client::{Client, Error};
 use headwater_files::Found;
 use headwater_format::{Entry, EntryId, HeadId};
 use headwater_http::retry::Retry;
-use headwater_inquiry::listings::Begun;
+use headwater_inquiry::listings::{Begun, Budget};
 use headwater_inquiry::{self as inquiry, Lack};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -32,6 +33,7 @@ use crate::link::LinkState;
 use crate::verifier::{Contact, Lie, Verifier};
 use ahead::Ahead;
 use listings::Groups;
+use turns::Turns;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +50,8 @@ pub struct Members {
     pub(crate) caught: watch::Sender<Option<Caught>>,
     pub link: watch::Receiver<LinkState>,
     pub(crate) pages: Arc<PagesListed>,
+    /// Only the copy that asks for listings has these.
+    turns: Option<Arc<Turns>>,
 }
 
 /// How many full pages of entries have come from all members, and from the firm's own.
@@ -65,7 +69,7 @@ impl Members {
     ) -> Self {
         verifier.note_own(&remotes.borrow().nodes);
         let (head, caught) = (verifier.head(), Default::default());
-        Self { remotes, head, verifier, caught, link, pages: Arc::default() }
+        Self { remotes, head, verifier, caught, link, pages: Arc::default(), turns: None }
     }
 
     /// Each node of a group counts.
@@ -131,6 +135,10 @@ impl inquiry::Members for Members {
         index: usize,
         asking: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let _turn = match &self.turns {
+            Some(turns) => Some(turns.for_first_opinion(index, self.link.clone()).await?),
+            None => None,
+        };
         let mut link = self.link.clone();
         let LinkState { member: in_use, turn, .. } = *link.borrow();
         let asking = async {
@@ -154,6 +162,10 @@ impl inquiry::Members for Members {
         ask: impl Fn() -> Asking,
         progress: impl Fn() -> usize,
     ) -> Option<T> {
+        let _turn = match &self.turns {
+            Some(turns) => turns.for_second_opinion(index).await,
+            None => None,
+        };
         self.status_of(index).await.ok()?;
         patience::while_it_moves(ask, progress).await
     }
@@ -190,6 +202,8 @@ struct Asker {
     core: Handle,
     archives: Vec<Archived>,
     ahead: Ahead,
+    listers: Members,
+    budget: Arc<Budget>,
 }
 
 pub async fn answer_all(
@@ -197,8 +211,11 @@ pub async fn answer_all(
     archives: Vec<Archived>,
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
+    let turns = Some(Arc::new(Turns::new(core.members.count())));
+    let listers = Members { turns, ..core.members.clone() };
+    let (ahead, budget) = Default::default();
     let (mut asking, asker) =
-        (JoinSet::new(), Arc::new(Asker { core, archives, ahead: Ahead::default() }));
+        (JoinSet::new(), Arc::new(Asker { core, archives, ahead, listers, budget }));
     let (mut some, mut groups, mut listing) = (Vec::new(), Groups::default(), JoinSet::new());
     loop {
         let alone: Vec<_> = tokio::select! {
@@ -223,7 +240,7 @@ pub async fn answer_all(
 
 /// Until the engine has its answer.
 async fn insist(asker: Arc<Asker>, question: Question) {
-    let Asker { core, ahead, .. } = &*asker;
+    let Asker { core, budget, .. } = &*asker;
     if let Question::Links { book: Scope { head, .. }, .. }
     | Question::Spends { of: Scope { head, .. }, .. } = question
         && head != core.members.head
@@ -234,8 +251,8 @@ async fn insist(asker: Arc<Asker>, question: Question) {
         };
         return core.tell(until_answered(core, read).await).await;
     }
-    let begun = Begun::default();
-    core.tell(until_answered(core, || answer(&core.members, ahead, &begun, &question)).await).await
+    let begun = Begun::within(budget.clone());
+    core.tell(until_answered(core, || answer(&asker, &begun, &question)).await).await
 }
 
 async fn until_answered<T, Asking: Future<Output = Result<T>>>(
@@ -275,12 +292,8 @@ pub(crate) fn answer_from(
     Ok(Event::Unreadable)
 }
 
-async fn answer(
-    members: &Members,
-    ahead: &Ahead,
-    begun: &Begun<u128>,
-    question: &Question,
-) -> Result<Event> {
+async fn answer(asker: &Asker, begun: &Begun<u128>, question: &Question) -> Result<Event> {
+    let (members, ahead) = (&asker.core.members, &asker.ahead);
     match *question {
         Question::Links { book, after, snapshot } => {
             let answer = match ahead.take((book.account, (after, snapshot))).await {
@@ -293,7 +306,7 @@ async fn answer(
             Ok(answer)
         }
         Question::Entries { pocket, ref wanted } => {
-            listings::one(members, pocket, wanted, begun).await
+            listings::one(&asker.listers, pocket, wanted, begun).await
         }
         _ => inquiry::answer(members, question).await,
     }

@@ -2,16 +2,16 @@
 //! ends however long it is.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use headwater_book::Coin;
 use headwater_format::Address;
 
+use super::budget::{Budget, Share};
+use super::list::List;
 use crate::lie;
 
-/// Bounds the memory that a listing with no end can take.
-const MAX_LISTED: usize = 20_000_000;
 /// No listing ends early with fewer pages, so that the engine finds some entries to merge.
 const LEAST_PAGES: usize = 3;
 /// A full page's. Fewer are no progress, or a liar could take a day over a few of them.
@@ -21,18 +21,19 @@ const MOST_FAILURES: usize = 32;
 
 /// For one question, by node. Nodes that are listed together may be different firms', so they share
 /// nothing.
-pub struct Begun<Cursor>(Mutex<BTreeMap<usize, Pages<Cursor>>>);
-
-impl<Cursor> Default for Begun<Cursor> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
+pub struct Begun<Cursor> {
+    pages: Mutex<BTreeMap<usize, Pages<Cursor>>>,
+    budget: Arc<Budget>,
 }
 
 impl<Cursor> Begun<Cursor> {
+    pub fn within(budget: Arc<Budget>) -> Self {
+        Self { pages: Mutex::default(), budget }
+    }
+
     pub(super) fn with<T>(&self, node: usize, work: impl FnOnce(&mut Pages<Cursor>) -> T) -> T {
-        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        work(all.entry(node).or_insert_with(Pages::new))
+        let mut all = self.pages.lock().unwrap_or_else(PoisonError::into_inner);
+        work(all.entry(node).or_insert_with(|| Pages::new(self.budget.share(node))))
     }
 
     /// It rises each time that the node gets a full page further than it has been.
@@ -55,8 +56,8 @@ pub enum Heard<Cursor> {
 
 pub struct Pages<Cursor> {
     pub next: Next<Cursor>,
-    pub entries: Vec<Coin>,
-    pub worth: u64,
+    pub list: List,
+    share: Share,
     count: usize,
     balance: Option<u64>,
     most_listed: usize,
@@ -64,14 +65,14 @@ pub struct Pages<Cursor> {
 }
 
 impl<Cursor> Pages<Cursor> {
-    fn new() -> Self {
-        let (entries, worth, count, balance, most_listed, failures) = Default::default();
+    fn new(share: Share) -> Self {
+        let (list, count, balance, most_listed, failures) = Default::default();
         let next = Next::Page(None);
-        Self { next, entries, worth, count, balance, most_listed, failures }
+        Self { next, list, share, count, balance, most_listed, failures }
     }
 
     pub fn begin_again(&mut self) {
-        *self = Self { most_listed: self.most_listed, ..Self::new() };
+        *self = Self { most_listed: self.most_listed, ..Self::new(self.share.emptied()) };
     }
 
     pub fn take(
@@ -108,14 +109,11 @@ impl<Cursor> Pages<Cursor> {
         if page.is_empty() && after.is_some() {
             Err(lie(format!("its list of {address} goes on with no entries")))?;
         }
-        let worth = add_up(self.worth, address, &page)?;
-        (self.worth, self.count) = (worth, self.count + 1);
-        self.entries.extend(page);
-        ensure!(
-            self.entries.len() <= MAX_LISTED,
-            "it lists over {MAX_LISTED} entries of {address}"
-        );
-        self.most_listed = self.most_listed.max(self.entries.len());
+        self.share.take(page.len())?;
+        self.list.add(page, address)?;
+        self.count += 1;
+        self.most_listed = self.most_listed.max(self.list.entries.len());
+        let worth = self.list.worth;
         self.next = match self.balance {
             _ if after.is_none() => Next::End { unlisted: 0 },
             Some(all) if worth >= all => Next::End { unlisted: 0 },
@@ -127,10 +125,4 @@ impl<Cursor> Pages<Cursor> {
         };
         Ok(())
     }
-}
-
-/// The main ledger holds less than would overflow.
-pub fn add_up(total: u64, address: Address, more: &[Coin]) -> Result<u64> {
-    let sum = more.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
-    Ok(sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?)
 }

@@ -6,13 +6,10 @@ use anyhow::Result;
 use headwater_book::{Event, Pocket, Question, Wanted};
 use headwater_client::api::MAX_NAMED_SUBS;
 use headwater_inquiry::listings::{self, Begun, Group};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::Members;
 
-/// Each takes a connection.
-static REQUESTS: Semaphore = Semaphore::const_new(256);
 /// A member takes 32 listings of a token at a time, and the token's other reads wait behind more.
 const GROUPS_AT_ONCE: usize = 24;
 
@@ -44,7 +41,6 @@ pub async fn one(
     wanted: &Wanted,
     begun: &Begun<u128>,
 ) -> Result<Event> {
-    let _turn = REQUESTS.acquire().await;
     let said = listings::one(members, pocket, wanted, begun).await?;
     Ok(spawn_blocking(move || said.event(pocket)).await?)
 }

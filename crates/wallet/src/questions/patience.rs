@@ -50,3 +50,13 @@ async fn a_second_opinion_is_given_up_only_once_it_gets_no_further() {
         assert_eq!(while_it_moves(ask, || pages.get()).await, heard);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow list of invented entries puts off a failure")]
+async fn a_second_opinion_that_is_made_up_is_given_up_within_an_hour() {
+    let began = tokio::time::Instant::now();
+    let pages = || began.elapsed().as_secs() as usize / 4;
+    let waiting = while_it_moves(std::future::pending::<Result<()>>, pages);
+    let ended = tokio::time::timeout(Duration::from_secs(3600), waiting).await;
+    assert!(ended.is_ok(), "known issue: a slow list of invented entries puts off a failure");
+}

@@ -1,7 +1,7 @@
 //! Listings of entries that are false, or very long.
 
 use headwater_format::{Asset, EntryId, Offer, Offered};
-use headwater_inquiry::listings::{self, Begun, Group};
+use headwater_inquiry::listings::{self, Begun, Budget, Group};
 
 use super::*;
 use crate::wallets::scene::{Known, Scene, View, at_once};
@@ -191,7 +191,7 @@ fn list_at_members_that_are_cut(is_first_a_liar: bool, are_listed_together: bool
     views[1].is_listed_with_first = are_listed_together;
     let scene = &Scene::new(&world.head, &mut world.dice, &known, views);
     let wanted = Wanted { enough: 5000, is_decisive: true, passed_over: Vec::new() };
-    let begun = Begun::default();
+    let begun = Begun::within(Default::default());
     let said =
         (0..10).find_map(|_| at_once(listings::one(&scene, pocket, &wanted, &begun)).ok())?;
     let Event::Entries(_, listing) = said.event(pocket) else { panic!("it is a listing") };
@@ -210,4 +210,44 @@ fn a_liars_list_is_not_taken_for_that_of_a_node_that_is_listed_with_it() {
     let list = || list_at_members_that_are_cut(true, true);
     assert_eq!(list(), Some(5000));
     assert_eq!(with_mutant("wallet-shares-pages-among-nodes", list), Some(Some(0)));
+}
+
+/// An account has 1,000, and the members in `padders` add entries of 1 with these ids. Returns whose
+/// list counts, for each of three questions. The first is still open when the second is asked.
+fn tellers_of_padded_lists(padders: &[usize], ids: &[u8]) -> [Option<usize>; 3] {
+    let mut world = World::scripted(0, true).unwrap();
+    let (pocket, known) = (Pocket::of_coin(world.address(MAIN)), Known::default());
+    let mut views = [(); 2].map(|()| View::honest(&world.head, false));
+    for &padder in padders {
+        views[padder].padding =
+            ids.iter().map(|it| Coin { id: EntryId([*it; 32]), amount: 1 }).collect();
+    }
+    let scene = &Scene::new(&world.head, &mut world.dice, &known, views);
+    let wanted = Wanted { enough: 5000, is_decisive: true, passed_over: Vec::new() };
+    let budget = std::sync::Arc::new(Budget::of(50));
+    let [first, second, third] = [(); 3].map(|()| Begun::within(budget.clone()));
+    let teller = |begun: &Begun<usize>| {
+        let said = at_once(listings::one(&scene, pocket, &wanted, begun)).ok()?;
+        let Event::Entries(_, listing) = said.event(pocket) else { panic!("it is a listing") };
+        Some(listing.for_the_head_to_check().teller.member)
+    };
+    let tellers = [teller(&first), teller(&second)];
+    drop(first);
+    [tellers[0], tellers[1], teller(&third)]
+}
+
+#[test]
+fn a_nodes_lists_share_a_budget_that_no_other_node_can_use_up() {
+    let ids = Vec::from_iter(0..30);
+    assert_eq!(tellers_of_padded_lists(&[1], &ids), [Some(1), Some(0), Some(1)]);
+    assert_eq!(tellers_of_padded_lists(&[0, 1], &ids), [Some(0), None, Some(0)]);
+    let unshared = || tellers_of_padded_lists(&[0, 1], &ids);
+    assert_eq!(with_mutant("wallet-has-a-budget-for-each-listing", unshared), Some([Some(0); 3]));
+}
+
+#[test]
+fn a_list_that_repeats_an_entry_counts_for_nothing() {
+    let tellers = || tellers_of_padded_lists(&[1], &[1, 2, 1]);
+    assert_eq!(tellers(), [Some(0); 3]);
+    assert_eq!(with_mutant("wallet-counts-an-entry-twice", tellers), Some([Some(1); 3]));
 }
