@@ -84,6 +84,8 @@ pub(crate) struct Calls {
     read_deadlines: [Deadlines; 2],
     /// No leader will ever tell this node how a transfer ended.
     is_hopeless: bool,
+    /// No mate that has started has spoken lately.
+    pub is_out_of_touch: bool,
     pub recalls: Recalls,
 }
 
@@ -108,6 +110,7 @@ impl Calls {
             close_deadlines: Deadlines::default(),
             read_deadlines: Default::default(),
             is_hopeless: false,
+            is_out_of_touch: false,
             recalls: Recalls::default(),
         }
     }
@@ -258,9 +261,18 @@ impl Calls {
             self.unsent.sort_unstable();
         }
         let (route, mut runs, soon_us) = (route?, Vec::new(), self.deadline_us(out));
-        for ticket in self.unsent.drain(..) {
+        // A leader refuses a plain close for want of a mate, who may be back before the deadline.
+        let awaits_mate = matches!(route, Route::Here { .. })
+            && self.is_out_of_touch
+            && !mutant("refuse-a-close-before-a-mate-is-back");
+        for ticket in std::mem::take(&mut self.unsent) {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
+                (Some(Open::Order(it)), _)
+                    if awaits_mate && it.order().request == Request::Close =>
+                {
+                    self.unsent.push(ticket)
+                }
                 (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
                 (Some(Open::Order(it)), _) => {
                     let copy = match route {

@@ -4,6 +4,7 @@
 //! carries its times to the member that would carry it out, and that alone decides.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::encode;
 use headwater_mutants::mutant;
 
 use crate::request::{Failure, Request, Void};
@@ -23,6 +24,14 @@ pub struct Order {
 impl Order {
     pub fn given_at(given_us: u64, request: Request) -> Self {
         Self { request, given_us, until_us: given_us + ORDER_LIFE_US }
+    }
+
+    /// By its bytes, as a manifest that a mate has passed on comes without its earlier ones.
+    fn is_same_as(&self, other: &Self) -> bool {
+        match mutant("tell-a-mates-copy-apart") {
+            false => encode(&self.request) == encode(&other.request),
+            true => self.request == other.request,
+        }
     }
 }
 
@@ -50,8 +59,8 @@ impl Orders {
         }
         let is_close = order.request.is_close() && !mutant("void-a-close-for-a-retirement");
         let rival = if is_close { &self.latest_on_head } else { &self.latest };
-        // A client may send a close to several nodes at once.
-        let overtakes = |it: &Order| it.given_us > order.given_us && it.request != order.request;
+        // A client may send an order to several nodes at once.
+        let overtakes = |it: &Order| it.given_us > order.given_us && !it.is_same_as(order);
         if rival.as_ref().is_some_and(overtakes) && !mutant("obey-an-overtaken-order") {
             return Err(Failure::Void(Void::Overtaken));
         }

@@ -46,6 +46,8 @@ impl Replica {
         if self.mates.is_retired() || self.member.outlook().has_given_up {
             self.calls.give_up();
         }
+        let is_in_touch = |seat| self.mates.is_present(seat) && self.mates.has_spoken_lately(seat);
+        self.calls.is_out_of_touch = !Seat::BOTH.into_iter().any(is_in_touch);
         while let Some(order) = self.calls.take_overdue_close(&mut self.out) {
             self.close_alone(order);
         }

@@ -42,6 +42,21 @@ fn an_order_at_a_cut_follower_undoes_no_later_one() {
 }
 
 #[test]
+fn an_approval_that_is_given_at_two_nodes_does_not_overtake_itself() {
+    assert_script_catches("tell-a-mates-copy-apart", || {
+        for is_leader_first in [false, true] {
+            let (mut world, leader, [one, _], approve) = amending_with_no_deposit()?;
+            let [first, last] = if is_leader_first { [leader, one] } else { [one, leader] };
+            let held = world.ask_by(first, approve.clone(), 500_000).unwrap();
+            world.run_us(200_000)?;
+            assert_eq!(world.reply_to(last, approve)?, Some(Reply::Accepted));
+            assert_eq!(world.await_reply(first, held)?, Some(Reply::Accepted));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_close_gives_way_to_a_later_postponement_but_to_no_order_about_machines() {
     fn close_behind(later: Request) -> Verdict<Option<Reply>> {
         let (mut world, leader, [one, _], _) = amending_with_no_deposit()?;

@@ -3,9 +3,9 @@
 
 use headwater_format::Phase;
 use headwater_head::{CloseHold, Condition, Failure, Reply, Request};
-use headwater_sim::{Damage, Fault, Setup, Verdict, World};
+use headwater_sim::{Damage, Fault, GroupFault, Setup, Verdict, World};
 
-use crate::groups::{STALL_LIMIT_BLOCKS, cut_off, grouped, impatient};
+use crate::groups::{STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, setup};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -189,6 +189,40 @@ fn a_node_with_a_mate_and_no_leader_takes_a_plain_order() {
         assert_eq!(world.leader_of(asked), None);
         world.order_close(asked)
     });
+}
+
+/// Its mates cannot elect another, so it wakes as the leader, and finds that they have hung up.
+fn woken_leader() -> Verdict<(World, usize, [usize; 2])> {
+    let (mut world, leader, [one, other]) = grouped(setup())?;
+    cut_off(&mut world, one, &[other])?;
+    let stuck = Fault::Group(GroupFault::Stuck { node: leader });
+    world.inject(stuck)?;
+    world.run_us(10_000_000)?;
+    world.heal(stuck)?;
+    assert_eq!(world.leader_of(leader), Some(leader));
+    Ok((world, leader, [one, other]))
+}
+
+#[test]
+fn a_leader_that_wakes_with_no_links_waits_for_a_mate_and_takes_a_plain_order() {
+    assert_script_catches("refuse-a-close-before-a-mate-is-back", || {
+        let (mut world, leader, _) = woken_leader()?;
+        let reply = world.reply_to(leader, Request::Close)?;
+        assert!(matches!(reply, Some(Reply::Accepted | Reply::AcceptedForNow)), "{reply:?}");
+        world.await_payouts(0)?;
+        world.finish()
+    });
+}
+
+#[test]
+fn it_refuses_at_the_deadline_if_no_mate_comes_back() -> Verdict {
+    let (mut world, leader, mates) = woken_leader()?;
+    mates.into_iter().for_each(|mate| world.vanish(mate));
+    let (asked_us, best) = (world.now_us(), world.saved());
+    let refusal = Reply::Failed(Failure::Unvouched { best });
+    assert_eq!(world.reply_to(leader, Request::Close)?, Some(refusal));
+    assert!(world.now_us() - asked_us <= 3_000_000);
+    Ok(())
 }
 
 #[test]
