@@ -37,7 +37,7 @@ pub enum Rules {
     V5,
     /// Also takes only one payment under a tag. But it asks only whoever owns the first input.
     V6,
-    /// Every input's owner counts as the payer.
+    /// Every input's owner counts as the payer, and no input hides a tag that the payer has signed.
     #[default]
     V7,
 }

@@ -102,9 +102,15 @@ impl Ledger {
         let Some(tag) = self.state.tag_of(candidate.id, &candidate.transfer) else {
             return Vec::new();
         };
+        // A last witness that spends is no tag. But anyone can make a coin that a signed tag spends.
+        let transfer = verified.transfer();
+        let is_signed = transfer.payment_tag().or(transfer.named_tag()).is_some()
+            && self.state.rules >= Rules::V7
+            && !mutant("a-coin-hides-a-tag");
+        let hides_tag = |address: Address| !is_signed && address.is_spendable_by(&tag);
         let mut spent = inputs.iter().map(|id| self.state.entries.get(id));
         // With an input gone, it is in a block already, or is refused for that.
-        if spent.any(|it| it.is_none_or(|it| it.entry.address.is_spendable_by(&tag))) {
+        if spent.any(|it| it.is_none_or(|it| hides_tag(it.entry.address))) {
             return Vec::new();
         }
         // Whoever prepares a payment can put a coin of its own first.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use headwater_format::{Address, Entry, Hash, PaymentMark, Transfer};
+use headwater_format::{Address, Body, Entry, Hash, PaymentMark, PublicKey, Transfer};
 use headwater_ledger::{
     Archive, Candidate, Erased, Ledger, OfferError, Rollback, Rows, Screened, Shelf, testkit,
 };
@@ -175,4 +175,57 @@ fn a_strangers_coin_in_front_does_not_free_a_payers_tag() {
         assert_eq!(paid(by_fork), 1);
         assert_eq!(headwater_mutants::ignoring("only-the-first-input-pays", || paid(by_fork)), 2);
     }
+}
+
+/// With one more input: a thief's coin, in the account whose key is the tag.
+fn with_a_coin_at(world: &mut World, mut body: Body, tag: PublicKey) -> Transfer {
+    let thief = testkit::key("thief", 0);
+    let coin = Entry::new(1, Address { account: Some(tag), ..testkit::address(&thief) });
+    body.inputs.extend(world.ledger.faucet(&[coin]).unwrap());
+    body.fee += 1;
+    body.sign([&world.payer, &thief])
+}
+
+#[test]
+fn a_coin_that_a_payments_tag_could_spend_does_not_free_it() {
+    let paid = |by_fork: bool| {
+        let mut world = World::new();
+        let [first, second] = [(); 2].map(|()| marked_payment(&mut world));
+        let second = with_a_coin_at(&mut world, second.body, first.payment_tag().unwrap());
+        offer_checked(&mut world.ledger, &first).unwrap();
+        world.mine(1);
+        if by_fork {
+            let fork = vec![vec![second.clone()]];
+            world.ledger.roll_back(&Rollback { fork, ..Rollback::new(0, Erased::Drop) }).unwrap();
+        } else {
+            let _refusal = offer_checked(&mut world.ledger, &second);
+            world.mine(1);
+        }
+        [first, second].iter().filter(|it| world.is_included(it)).count()
+    };
+    for by_fork in [false, true] {
+        assert_eq!(paid(by_fork), 1);
+        assert_eq!(headwater_mutants::ignoring("a-coin-hides-a-tag", || paid(by_fork)), 2);
+    }
+}
+
+#[test]
+fn a_coin_that_a_deposits_named_tag_could_spend_does_not_free_it() {
+    let second_offer = || {
+        let (mut world, tag) = (World::new(), testkit::key("tag", 0).public());
+        world.payer = world.head.members[0].funds.clone();
+        let [first, second] = [(); 2].map(|()| {
+            let mut body = world.transfer(1, world.head.deposit(0, 5, 100)).body;
+            let change = Entry::new(1, testkit::address(&world.payer));
+            body.inputs.extend(world.ledger.faucet(&[change]).unwrap());
+            body.outputs.push(change.into());
+            body.outputs.last_mut().unwrap().name_tag(tag);
+            body
+        });
+        offer_checked(&mut world.ledger, &first.sign([&world.payer])).unwrap();
+        let second = with_a_coin_at(&mut world, second, tag);
+        offer_checked(&mut world.ledger, &second)
+    };
+    assert!(matches!(second_offer(), Err(OfferError::TagUsed { .. })));
+    assert_eq!(headwater_mutants::ignoring("a-coin-hides-a-tag", second_offer), Ok(()));
 }
