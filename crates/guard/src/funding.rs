@@ -2,7 +2,8 @@
 
 use headwater_format::limits::MAX_APPROVED;
 use headwater_format::{
-    Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Manifest, Operation, Phase, PublicKey,
+    Address, Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Manifest, Operation, Phase,
+    PublicKey,
 };
 use headwater_mutants::mutant;
 
@@ -273,7 +274,9 @@ pub(crate) fn offer_refunds(
     let mut due = Vec::new();
     for (id, deposit) in view.deposits.iter().filter(|(_, deposit)| is_lapsed(deposit)) {
         let wait = waits.of(Work::Refund(*id));
-        let is_own = deposit.refund.owner == own;
+        // Anyone can name an account key under that owner, and then spend the refund.
+        let is_own = deposit.refund == Address::owner_only(own)
+            || (deposit.refund.owner == own && mutant("any-account-is-own"));
         let fee = if (is_own && deposit.asset().is_coin()) || mutant("bid-for-any-refund") {
             context.fees.routine_bid(wait)
         } else if has_spare_fuel && (is_members(deposit) || context.manifest.takes(deposit)) {

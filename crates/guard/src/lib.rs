@@ -111,8 +111,8 @@ impl<'a> Knowledge<'a> {
 pub struct Guard {
     /// The newest that it knows the head to have.
     known: KnownManifest,
-    /// That of the manifest which it began with.
-    given_edition: u32,
+    /// The one that it began with. It may end in a proposal that the head never takes.
+    given: Manifest,
     is_exit: bool,
     /// None unless it is [expecting higher](Self::expecting_higher).
     lasting: Option<Lasting>,
@@ -225,7 +225,7 @@ impl Guard {
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
         Self {
             life: manifest.head_id(),
-            given_edition: manifest.edition(),
+            given: manifest.clone(),
             is_exit: false,
             lasting: None,
             coming: None,

@@ -198,3 +198,22 @@ fn expired_dust_hides_no_refund() {
     world.run(4);
     assert_eq!(world.ledger.balance(&funds), 5000, "{:?}", world.ledger.deposit(&late));
 }
+
+#[test]
+fn a_node_outbids_a_crowd_for_no_refund_that_a_strangers_key_can_spend() {
+    let is_refunded = |account| {
+        let mut world = World::funded(&[2]);
+        let mut deposit = world.heads[0].script.deposit(0, 50_000, world.height());
+        if let Operation::Deposit(terms) = &mut deposit {
+            terms.refund.account = account;
+        }
+        let deposit = world.post(&testkit::key("stranger", 0), 1, deposit);
+        world.ledger.mine();
+        world.ledger.set_flood(Flood { fee: 100, blocks: 30 });
+        world.run(20);
+        state(&world, deposit) == DepositState::Recovered
+    };
+    let strangers = || is_refunded(Some(testkit::key("stranger", 0).public()));
+    assert!(is_refunded(None) && !strangers());
+    assert_eq!(headwater_mutants::with_mutant("any-account-is-own", strangers), Some(true));
+}

@@ -1,7 +1,9 @@
-//! The others go on without member 2, and name any dispute fee. Its guards still run.
+//! The others go on without member 2, or without a firm that was to join, and name any dispute fee. Its guards still run.
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Certificate, Changing, Manifest, Operation, Phase, SecretKey, ViewQuery};
+use headwater_format::{
+    Certificate, Changing, HeadView, Manifest, Operation, Phase, SecretKey, ViewQuery,
+};
 use headwater_guard::{Guard, Knowledge, fuel_plan};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead, TestMember};
 use headwater_ledger::{Config, Flood, Ledger};
@@ -22,6 +24,21 @@ enum Kind {
 
 const KINDS: [Kind; 4] = [Kind::Node, Kind::EarlyNode, Kind::Tower, Kind::Exit];
 
+impl Kind {
+    /// With its fuel key.
+    fn guard(self, manifest: &Manifest, member: &TestMember) -> (Guard, SecretKey) {
+        let TestMember { head: key, fuel, .. } = member.clone();
+        let guard = |fuel: &SecretKey, closer| Guard::new(manifest.clone(), fuel.clone(), closer);
+        let other = testkit::key("other fuel", 0);
+        match self {
+            Kind::Node => (guard(&fuel, Some(key)), fuel),
+            Kind::EarlyNode => (guard(&fuel, None), fuel),
+            Kind::Tower => (guard(&other, None), other),
+            Kind::Exit => (guard(&other, Some(key)).for_an_exit(), other),
+        }
+    }
+}
+
 struct Story {
     ledger: Ledger,
     head: TestHead,
@@ -34,16 +51,7 @@ struct Story {
 impl Story {
     fn new(kind: Kind) -> Self {
         let mut head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
-        let TestMember { head: key, fuel, .. } = head.members[2].clone();
-        let guard =
-            |fuel: &SecretKey, closer| Guard::new(head.manifest.clone(), fuel.clone(), closer);
-        let other = testkit::key("other fuel", 0);
-        let (guard, fuel) = match kind {
-            Kind::Node => (guard(&fuel, Some(key)), fuel),
-            Kind::EarlyNode => (guard(&fuel, None), fuel),
-            Kind::Tower => (guard(&other, None), other),
-            Kind::Exit => (guard(&other, Some(key)).for_an_exit(), other),
-        };
+        let (guard, fuel) = kind.guard(&head.manifest, &head.members[2]);
         let (mut ledger, open) = (testkit::ledger(Config::default()), head.open());
         let entry = |amount| headwater_format::Entry::new(amount, testkit::address(&fuel));
         ledger
@@ -52,6 +60,20 @@ impl Story {
         let mut story = Self { ledger, best: head.certify(), head, guard, fuel };
         story.post(1, open);
         story
+    }
+
+    /// From here on the guard is that of `joiner`, with fuel in one entry and the head's last certificate.
+    fn propose(&mut self, kind: Kind, joiner: &TestMember) {
+        let members = [&self.head.members[..], std::slice::from_ref(joiner)].concat();
+        (self.guard, self.fuel) = kind.guard(&self.head.manifest_with(&members), joiner);
+        self.best = self.head.certify();
+        let entry = headwater_format::Entry::new(112 * FEE, testkit::address(&self.fuel));
+        self.ledger.faucet(&[entry]).unwrap();
+    }
+
+    fn view(&self) -> HeadView {
+        let (head, fuel) = (self.head.id, self.fuel.public());
+        self.ledger.view(&ViewQuery { head, fuel, events_after: u64::MAX, known_final: None })
     }
 
     fn post(&mut self, fee: u64, operation: Operation) {
@@ -101,14 +123,8 @@ impl Story {
     }
 
     fn run(&mut self, blocks: u64) {
-        let (head, fuel) = (self.head.id, self.fuel.public());
         for _ in 0..blocks {
-            let view = self.ledger.view(&ViewQuery {
-                head,
-                fuel,
-                events_after: u64::MAX,
-                known_final: None,
-            });
+            let view = self.view();
             let offers =
                 self.guard.offers(&view, &Knowledge::of_certificate(Some(&self.best), false));
             offers.into_iter().for_each(|it| _ = self.ledger.offer(it));
@@ -184,4 +200,58 @@ fn a_guard_settles_after_another_has_left_if_it_knows_that_its_member_has_not() 
         story.spent();
         assert_eq!(story.has_settled(), is_told || !matches!(kind, Kind::Tower), "{kind:?}");
     }
+}
+
+#[test]
+fn a_firm_that_was_to_join_pays_nothing_under_the_manifest_that_took_the_place_of_its_own() {
+    for kind in KINDS {
+        let spent = || {
+            let mut story = Story::new(kind);
+            story.propose(kind, &TestMember::new(3, 0));
+            story.run(FINALITY_BLOCKS + 2);
+            story.amend(&[0, 1, 2], 5 * FEE);
+            story.spent()
+        };
+        assert_eq!(spent(), 0, "{kind:?}");
+        assert!(with_mutant("guard-for-a-dropped-joiner", spent) >= Some(5 * FEE), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_members_guard_outlasts_a_dropped_proposal() {
+    for kind in KINDS {
+        let mut story = Story::new(kind);
+        let members = [&story.head.members[..], &[TestMember::new(3, 0)]].concat();
+        (story.guard, _) = kind.guard(&story.head.manifest_with(&members), &members[2]);
+        story.amend(&[0, 1, 2], 2 * FEE);
+        if matches!(kind, Kind::Tower) {
+            story.best = story.head.certify();
+        }
+        story.spent();
+        assert!(story.has_settled(), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_firm_that_returns_makes_its_reserve() {
+    let has_reserve = || {
+        let mut story = Story::new(Kind::Node);
+        let funds = story.head.members[2].funds.clone();
+        (1..=2).for_each(|it| story.amend(&[0, 1], FEE / it));
+        story.propose(Kind::Node, &TestMember { funds, ..TestMember::new(3, 0) });
+        story.run(2 * FINALITY_BLOCKS + 2);
+        story.guard.has_reserve(&story.view())
+    };
+    assert!(has_reserve());
+    assert_eq!(with_mutant("a-firm-joins-once", has_reserve), Some(false));
+}
+
+/// A node that restarts begins with the manifests that it has stored.
+#[test]
+fn a_leavers_old_card_does_not_make_it_a_joiner() {
+    let mut story = Story::new(Kind::Node);
+    let leaver = story.head.members[2].clone();
+    (1..=2).for_each(|fees| story.amend(&[0, 1], fees * FEE));
+    story.propose(Kind::Node, &leaver);
+    assert_eq!(story.spent(), 0);
 }

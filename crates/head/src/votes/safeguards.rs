@@ -49,7 +49,9 @@ impl Votes {
         let own = self.tally.certificates.own(life.is_closing())?;
         let (seat, edition) = (&self.identity.manifest, own.header.edition());
         let funds = seat.members[self.identity.me].keys.funds;
-        let has_left = edition > seat.edition()
+        // The head may have taken another manifest in place of the one that it was to join by.
+        let first = seat.edition() + u32::from(mutant("feed-a-dropped-joiners-tower"));
+        let has_left = edition >= first
             && self.identity.known.get().at(edition).member_funded_by(&funds).is_none();
         (!has_left || mutant("give-a-leavers-tower-later-certificates")).then_some(own)
     }

@@ -277,6 +277,30 @@ fn a_leavers_watchtower_keeps_the_last_certificate_that_its_firm_signed() {
 }
 
 #[test]
+fn a_dropped_joiners_watchtower_gets_no_certificate_of_the_manifest_that_the_head_took() {
+    needs("feed-a-dropped-joiners-tower", || {
+        let mut story = opened(|plan| plan.dispute_fee /= 2)?;
+        let (joiner, key) = (TestMember::new(JOINER, 0), testkit::key("tower", 0));
+        let old = &story.liars.editions[0];
+        let dropped =
+            old.manifest_with(&[&old.members[..], std::slice::from_ref(&joiner)].concat());
+        for key in [&joiner.fuel, &key] {
+            fuel(&mut story.world.ledger, key, &dropped.terms);
+        }
+        let mut firm = Firm::new(joiner, &dropped, 1);
+        firm.tower = Some(tower::Tower::new(&dropped, &key));
+        story.world.firms.push(firm);
+        story.world.start(JOINER);
+        story.reach_step(RETIRED)?;
+        assert_eq!(story.ask(STAYER, Request::Close)?, Reply::Accepted);
+        story.settle()?;
+        let kept = story.world.firms[JOINER].tower.as_ref().and_then(|it| it.memory.certificate());
+        assert!(kept.is_none_or(|it| it.header.edition() == 0));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_firm_that_has_left_does_not_claim_to_have_signed_later_snapshots() {
     needs("count-others-snapshots", || {
         let mut story = leaving()?;
