@@ -6,8 +6,8 @@
 
 **Cause.** The command linked a date unless it saw that very link. It did not if the book's first links were gone, if an earlier release had moved the wallet, or if another owner's key now sorted first. Each older link then stood behind that date.
 
-**Fix.** It links none if the book begins with a date or an adoption of that head, or if its first links are gone up to a time after that head's payout. It fails if no member shows which.
+**Fix.** It links none if the book begins with a date or an adoption of that head. It fails if no member shows which.
 
-**Left.** A book that was begun with a false `--first` gets no date once its links from after that payout are gone. A new journal then doubts the old ids anyway, but one that has kept that history does not.
+**Left.** A book whose first links are gone still gets a second date. The fix for that [paid ids twice](a-members-word-stood-in-for-a-date.md), and was undone.
 
-**Test.** `the_same_init_for_a_lost_journal_gives_the_book_no_second_date`, for links that are gone. The other two ways have no test.
+**Test.** `the_same_init_for_a_lost_journal_gives_the_book_no_second_date`, for links that are gone, which is expected to fail. The other two ways have no test.

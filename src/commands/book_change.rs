@@ -8,24 +8,32 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_format::{Account, Address, Link, Manifest, Rekey, TransferId};
-use headwater_wallet::engine::{Links, Note};
+use headwater_wallet::engine::{Links, Note, Proven};
 use headwater_wallet::{Verifier, page_of_book};
 use tokio::time::Instant;
 
-use super::client::patiently;
+use super::client::{LedgerArgs, patiently};
+use super::rekey::new_snapshot;
 
 /// An account's own book goes with it, as any wallet that lists the account adopts that.
+///
+/// With no `ledger` it sends nothing, and believes records of any age. That suits a change that is
+/// only prepared.
 pub async fn check_book(
     (client, manifest): (&Client, &Manifest),
     Rekey { account, book, .. }: Rekey,
     record: Account,
-    patience: Duration,
+    (ledger, patience): (Option<&LedgerArgs>, Duration),
 ) -> Result<()> {
     let books = record.book.zip(book).filter(|(old, new)| *old != account && old != new);
     let Some((old, new)) = books else { return Ok(()) };
     let verifier = Arc::new(Verifier::new(manifest.clone(), None, false));
-    let books = Books { client, verifier, patience };
     let keeps_ids = async {
+        let present = match ledger {
+            Some(it) => new_snapshot((client, manifest), it, Instant::now() + patience).await?,
+            None => 0,
+        };
+        let books = Books { client, verifier, present, patience };
         anyhow::Ok(books.never_had(old, account).await? || books.has_adopted(new, old).await?)
     };
     ensure!(
@@ -40,19 +48,34 @@ pub async fn check_book(
 struct Books<'a> {
     client: &'a Client,
     verifier: Arc<Verifier>,
+    /// A record from before this snapshot could hide links.
+    present: u64,
     patience: Duration,
 }
 
 impl Books<'_> {
-    /// Every wallet names each of its accounts in a link before it ends an id.
+    /// Every wallet names each of its accounts in a link before it ends an id. A book also has the
+    /// ids of those that it has adopted.
     async fn never_had(&self, book: Address, account: Address) -> Result<bool> {
-        let names_it = |link: &Link| {
-            link.from.account() == account
-                || matches!(Note::read(&link.note), Some(Note::Memos { of, .. }) if of.account == account)
-        };
-        let read =
-            self.read(book, |it| if names_it(it) { Break(()) } else { Continue(()) }).await?;
-        Ok(read == Continue(Read::Whole))
+        let head = self.verifier.head();
+        let (mut unread, mut seen) = (vec![book], BTreeSet::from([book]));
+        while let Some(book) = unread.pop() {
+            let visit = |link: &Link| match Note::read(&link.note) {
+                _ if link.from.account() == account => Break(()),
+                Some(Note::Memos { of, .. }) if of.account == account => Break(()),
+                Some(Note::Book { of, .. }) if of.head == head => {
+                    unread.extend(seen.insert(of.account).then_some(of.account));
+                    Continue(())
+                }
+                // Another head's book cannot be read here.
+                Some(Note::Book { of, .. }) if !of.is_of_ended_head(head) => Break(()),
+                _ => Continue(()),
+            };
+            if self.read(book, visit).await? != Continue(Read::Whole) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether `old` is closed, and `new` has all of it, also by way of other closed books.
@@ -83,8 +106,13 @@ impl Books<'_> {
 
     async fn last_of_closed(&self, book: Address) -> Result<Option<TransferId>> {
         let ask = async || self.verifier.record(self.client, book).await;
-        let record = patiently(Instant::now() + self.patience, ask).await?.record;
+        let record = self.if_present(patiently(Instant::now() + self.patience, ask).await?)?;
         Ok(record.book.is_some_and(|it| it != book).then_some(record.last))
+    }
+
+    fn if_present(&self, Proven { record, snapshot, .. }: Proven) -> Result<Account> {
+        ensure!(snapshot >= self.present, "the member shows an old record: use another");
+        Ok(record)
     }
 
     async fn read(
@@ -107,7 +135,7 @@ impl Books<'_> {
                 after = (saved.body.id(), saved.snapshot);
             }
             if let Some(end) = end {
-                return Ok(Continue(if end.record.last == after.0 {
+                return Ok(Continue(if self.if_present(end)?.last == after.0 {
                     read
                 } else {
                     Read::WithGaps

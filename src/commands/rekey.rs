@@ -236,7 +236,8 @@ async fn change_key(
         );
         let key = if args.no_key { None } else { args.new_key.or(record.key) };
         let change = Rekey { account, key, book };
-        check_book((client, &manifest), change, record, patience).await?;
+        let ledger = args.prepare.is_none().then_some(&args.ledger);
+        check_book((client, &manifest), change, record, (ledger, patience)).await?;
         let link = (book.is_some() && record.book.is_none())
             .then(|| Link::empty_first(head, account).sign(owner));
         if let Some(file) = &args.prepare {
@@ -253,7 +254,7 @@ async fn change_key(
         }
         if let Some(link) = &link {
             let bound = bind((client, &manifest), (account, link), &args.ledger, deadline).await?;
-            check_book((client, &manifest), change, bound, patience).await?;
+            check_book((client, &manifest), change, bound, (ledger, patience)).await?;
         }
         let transfer = fresh_body(change, head, record.rekeys).sign(owner);
         let (id, nonce) = (transfer.id(), transfer.body.valid_until.unwrap_or_default());
@@ -339,7 +340,7 @@ pub async fn send(
             )?;
             record = bind(head, (change.account, link), ledger, deadline).await?;
         }
-        check_book(head, change, record, patience).await?;
+        check_book(head, change, record, (Some(ledger), patience)).await?;
     }
     let is_saved = is_saved(head, transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.
@@ -353,7 +354,7 @@ pub async fn send(
 }
 
 /// A snapshot that was saved after this call began, or the one on which the head has settled.
-async fn new_snapshot(
+pub async fn new_snapshot(
     head: (&Client, &Manifest),
     ledger: &LedgerArgs,
     deadline: Instant,

@@ -201,7 +201,11 @@ async fn a_record_from_before_an_account_had_a_book_lets_it_leave_no_ids_behind(
     let (till, url) = (Address::new(own.owner, Some(stranger(1).owner)), honest(&net));
     let rekey = format!("rekey {till} --book {} {}", stranger(2), net.naming());
     run(net.root(), &at(&net, &url, &format!("{rekey} --prepare rekey.json")));
-    let old = json!(client.account(&till).await.unwrap());
+    let mut old_records = Vec::new();
+    for account in [till, own] {
+        old_records
+            .push((format!("{account}/account"), json!(client.account(&account).await.unwrap())));
+    }
 
     let folder = net.folder(member(0));
     let key = headwater_files::read_key(&folder.join("funds.key")).unwrap();
@@ -210,13 +214,14 @@ async fn a_record_from_before_an_account_had_a_book_lets_it_leave_no_ids_behind(
     let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(300);
     let answer = client.deliver(&encode(&link.sign([&key])), deadline).await.unwrap();
     assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
-    let path_of_till = format!("{till}/account");
-    let liar = relay(url.clone(), move |path, _, said| {
-        if path.ends_with(&path_of_till) {
-            said.clone_from(&old);
-        }
-    });
-    assert_fails(net.root(), &at(&net, &liar.await, &rekey), "an old record");
+    for (its_path, old) in old_records {
+        let liar = relay(url.clone(), move |path, _, said| {
+            if path.ends_with(&its_path) {
+                said.clone_from(&old);
+            }
+        });
+        assert_fails(net.root(), &at(&net, &liar.await, &rekey), "an old record");
+    }
     let folder = folder.display();
     run(net.root(), &format!("sign rekey.json --key {folder}/funds.key --yes"));
     let send = format!("send rekey.json --url {url} --token-file {folder}/token");

@@ -140,13 +140,13 @@ impl Command {
         let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
         // What an earlier run signed can be saved at any time.
         let is_unused = |(key, reply): &(&IdHash, &Reply)| {
-            let is_refused = matches!(reply, Err(Refusal::TooLittle { .. }));
+            let is_refused = matches!(reply, Err(Refusal::TooLittle { .. } | Refusal::Settled));
             claimed.new.contains(key)
                 && !is_over(reply)
                 && (is_refused || !has_signed.load(Relaxed))
         };
-        self.claims
-            .release(&keys.iter().zip(&replies).filter(is_unused).map(|it| *it.0).collect())?;
+        let unused = keys.iter().zip(&replies).filter(is_unused).map(|it| *it.0);
+        self.claims.release(&unused.chain(for_next_head(&requests, &replies)).collect())?;
         outcome.map(|()| replies)
     }
 }
@@ -173,9 +173,14 @@ fn say_corrections(say: &Say, effects: &Effects) {
 fn is_over(reply: &Reply) -> bool {
     matches!(
         reply.as_ref().map(|it| it.state),
-        Ok(State::Ended { .. })
-            | Err(Refusal::Conflict(_) | Refusal::Rivals { .. } | Refusal::Settled)
+        Ok(State::Ended { .. }) | Err(Refusal::Conflict(_) | Refusal::Rivals { .. })
     )
+}
+
+/// The ids that a settled head has not paid, and that are dated too late for it to fail them.
+fn for_next_head(requests: &[Request], replies: &[Reply]) -> impl Iterator<Item = IdHash> {
+    let refused = requests.iter().zip(replies).filter(|it| *it.1 == Err(Refusal::Settled));
+    refused.filter(|it| it.0.created_at_ms.is_some()).map(|it| IdHash::of(&it.0.id))
 }
 
 /// Asks for each reply that is still [`Refusal::CatchingUp`].

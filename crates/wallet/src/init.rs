@@ -42,8 +42,8 @@ pub enum Made {
 enum BookStart {
     /// It has adopted the ids of these earlier heads, and has the dates of these ended ones.
     After { heads: BTreeSet<HeadId>, ended: BTreeSet<HeadId> },
-    /// Its first links are gone, so every id from before this time is in doubt.
-    Gone { until_ms: u64 },
+    /// A member says that its first links are gone.
+    Gone,
 }
 
 impl Setup {
@@ -62,6 +62,9 @@ impl Setup {
                 self.book_start_soon().await
             }
             Past::InEndedHead(head, old_owner) => {
+                // Whatever fails from here on, `--first` must find this.
+                let accounts = self.addresses().into_values();
+                Journal::reserve(&self.journal, || repeats::note(&self.journal, past, accounts))?;
                 ended_head = Some(Box::pin(self.end_of(head, old_owner)).await?);
                 let start = self.book_start_soon().await;
                 if !matches!(start, Ok(Some(_))) {
@@ -95,7 +98,7 @@ impl Setup {
         match start {
             BookStart::After { heads, .. } if heads.is_empty() => return Ok(None),
             BookStart::After { heads, .. } => self.require_no_revived_key(heads).await?,
-            BookStart::Gone { .. } => {}
+            BookStart::Gone => {}
         }
         Ok(Some(EarlierHeads::of_accounts(self.addresses().into_values())))
     }
@@ -125,8 +128,8 @@ impl Setup {
             let record = |it: Contact| async move { it.record(account).await };
             let Some(book) = ask(&members, record).await?.record.book else { continue };
             let page = members.page_of_book(book, <_>::default()).await?;
-            if let Some(until_ms) = page.gone_until_ms {
-                return Ok(Some(BookStart::Gone { until_ms }));
+            if page.gone_until_ms.is_some() {
+                return Ok(Some(BookStart::Gone));
             }
             let links = page.links.iter().filter_map(|it| it.body.link());
             let noted = links.filter(|it| !it.note.is_empty());

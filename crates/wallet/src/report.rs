@@ -355,7 +355,7 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             let (account, head) = (scope.account, fingerprint(scope.head));
             let message = format!(
                 "the id {id} belongs to {account} in the head {head}, and may be paid: run it there \
-                 to find out. If that head has ended without it, pay it under a new id. If this \
+                 to find out. If that says that nothing was paid, pay it under a new id. If this \
                  account replaces that one in the same head, add --former {account}"
             );
             (ErrorCode::Conflict, message)

@@ -111,10 +111,14 @@ pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
 /// It says "nothing was paid" only where the book shows that of every run with this id.
 fn cause_of(id: &str, reply: &Reply, unit: &Unit) -> String {
     match reply.as_ref().map(|report| report.state) {
-        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
-        | Err(Refusal::Settled) => format!(
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => format!(
             "nothing was paid: the head has settled without {id}. In the next one, pay it under a \
              new id"
+        ),
+        Err(Refusal::Settled) => format!(
+            "the head has settled without {id}, but the next one may pay it, or have done so. If it \
+             was first tried before the settlement, run it here again with that time as \
+             --created-at. If not, run it in the next head, with the same id and date"
         ),
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::PayeeLeft), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::PayeeLeft)))

@@ -97,6 +97,9 @@ async fn an_account_that_moves_to_another_wallet_pays_no_id_again() {
     second.restart_with(&without_till).await;
     pay(&second, "power", "shop").await;
     desk.run(&move_till).unwrap();
+    // The second book has its ids only by adoption.
+    let third = desk.account("third", 0).await;
+    desk.fails(&format!("rekey {till} --book {third} --key till.key"), "would stay there");
     second.restart_with(&config).await;
     assert_eq!(pay(&second, "invoice", "till").await["transfer"], paid["transfer"]);
     assert_eq!(pay(&second, "water", "till").await["status"], "saved");

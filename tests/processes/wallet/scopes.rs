@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use headwater_client::api::Condition;
 use headwater_format::Output;
 use headwater_http::Token;
+use headwater_wallet::Time;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
@@ -124,6 +125,7 @@ async fn a_command_shares_the_ids_of_a_service_whose_book_is_its_account() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_id_that_an_ended_head_never_paid_is_not_paid_in_the_next() {
+    let before = format!("--created-at {}", Time::now());
     let (firm, next) = (Firm::prepare(FUNDS).await, Net::funded(spec(2)).await);
     let [desk, later, mut cut_off] =
         [&firm.net, &next, &firm.net].map(|it| Desk::new(it, firm.folder.path()));
@@ -138,7 +140,7 @@ async fn an_id_that_an_ended_head_never_paid_is_not_paid_in_the_next() {
     block_in_place(|| {
         cut_off.fails(&format!("{pay} --key desk.key --timeout 5"), "same command again")
     });
-    next.pay(member(0), Output::new(10, firm.account)).await.unwrap();
+    next.pay(member(0), Output::new(20, firm.account)).await.unwrap();
     // The book lacks the id, but the member could still pass that link on.
     desk.sheet(&[("wage", 5)]);
     desk.run(&format!(
@@ -151,15 +153,24 @@ async fn an_id_that_an_ended_head_never_paid_is_not_paid_in_the_next() {
     firm.change_key();
     firm.end().await;
     firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    desk.fails(&format!("{pay} --key new.key"), "nothing was paid");
+    desk.fails(&format!("{pay} --key new.key"), "the next one may pay it");
+    desk.fails(&format!("{pay} --key new.key {before}"), "nothing was paid");
     later.fails(&format!("{pay} --key desk.key"), "under a new id");
     later.run(&format!("{} --key desk.key", pay.replace("wage", "wage-again"))).unwrap();
 
     // So it is with a row that was never signed.
     desk.sheet(&[("bonus", 4)]);
     let file = format!("pay --csv wages.csv --journal j --from {}", firm.account);
-    desk.fails(&format!("{file} --key new.key"), "nothing was paid");
+    desk.fails(&format!("{file} --key new.key {before}"), "nothing was paid");
     later.fails(&format!("{file} --key desk.key"), "under a new id");
+
+    // An id from after the settlement is the next head's, whatever was tried in the old one.
+    let after = format!("--created-at {}", Time::now());
+    desk.sheet(&[("water", 2)]);
+    for order in [format!("{file} {after}"), format!("{} {after}", pay.replace("wage", "rent"))] {
+        desk.fails(&format!("{order} --key new.key"), "the next one may pay it");
+        later.run(&format!("{order} --key desk.key")).unwrap();
+    }
 }
 
 #[tokio::test]

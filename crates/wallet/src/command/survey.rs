@@ -9,7 +9,7 @@ use headwater_book::*;
 use headwater_format::{Address, Output, TransferId, encode};
 use tokio::time::{sleep, timeout};
 
-use super::{Command, PAUSE, Progress, config, is_over, say_corrections};
+use super::{Command, PAUSE, Progress, config, for_next_head, is_over, say_corrections};
 use crate::Node;
 use crate::config::Remotes;
 use crate::core::{Core, Handle};
@@ -81,6 +81,7 @@ impl Command {
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
         let over = keys.iter().zip(&survey.replies).filter(|it| is_over(it.1));
         self.claims.claim(&Vec::from_iter(over.map(|it| *it.0)))?;
+        self.claims.release(&for_next_head(orders, &survey.replies).collect())?;
         Ok(survey)
     }
 }

@@ -14,7 +14,6 @@ pub(super) struct EndedHead {
     id: HeadId,
     /// What the book is to adopt.
     pub scope: Scope,
-    paid_out_ms: u64,
     /// From this time on, it can neither pay nor fail an id.
     pub over_ms: u64,
 }
@@ -26,7 +25,8 @@ impl EndedHead {
             BookStart::After { heads, ended } => {
                 heads.contains(&self.id) || ended.contains(&self.scope.head)
             }
-            BookStart::Gone { until_ms } => self.paid_out_ms <= *until_ms,
+            // A command may have made those links, and another member may still have them.
+            BookStart::Gone => false,
         }
     }
 }
@@ -59,9 +59,9 @@ impl Setup {
         // The old wallet fails orders up to the last block in which the payout was not final.
         let tip = ledger.blocks(ledger.info().await?.height).await?;
         let tip_ms = tip.first().context("the main ledger has rolled back: run it again")?.time_ms;
-        let paid_out_ms = time_ms.max(last.highest_time_ms());
+        let over_ms = time_ms.max(last.highest_time_ms()).max(tip_ms);
         let scope = Scope::of_ended_head(last.hash(), owners[0]);
-        Ok(EndedHead { id: head, scope, paid_out_ms, over_ms: paid_out_ms.max(tip_ms) })
+        Ok(EndedHead { id: head, scope, over_ms })
     }
 
     /// The key in an address spends again in a new head, even if the old head had replaced it.

@@ -46,7 +46,8 @@ impl Setup {
         ensure!(
             !(exists(&self.journal.join(FILE))? || EarlierHeads::is_in(&self.journal)?),
             "{} was to get a journal that follows an earlier head, so --first could pay that head's \
-             ids again: finish the `wallet init` that began it",
+             ids again: finish the `wallet init` that began it. If there was no such head, delete \
+             that folder",
             self.journal.display()
         );
         Ok(())

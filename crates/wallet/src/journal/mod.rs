@@ -79,6 +79,23 @@ impl Journal {
         Ok(())
     }
 
+    /// Locks a folder that is free.
+    fn take_folder(folder: &Path) -> Result<fs::File> {
+        create_folder(folder, Readers::OwnerOnly)?;
+        let turn = fs::File::open(folder)?;
+        turn.lock()?;
+        Self::check_is_free(folder)?;
+        Ok(turn)
+    }
+
+    /// Leaves a folder as if [`Self::create`] had been interrupted, with what `fill` has put there.
+    pub(crate) fn reserve(folder: &Path, fill: impl FnOnce() -> Result<()>) -> Result<()> {
+        let turn = Self::take_folder(folder)?;
+        fs::create_dir_all(folder.join(DRAFT_FOLDER))?;
+        turn.sync_all()?;
+        fill()
+    }
+
     /// Makes a journal in a folder that is new or empty, whole or not at all. `fill` gets the folder
     /// that it is made in, and gives the cache its head.
     pub(crate) fn create(
@@ -86,10 +103,7 @@ impl Journal {
         head: HeadId,
         fill: impl FnOnce(&Path, &mut Cache<Store>) -> Result<()>,
     ) -> Result<()> {
-        create_folder(folder, Readers::OwnerOnly)?;
-        let turn = fs::File::open(folder)?;
-        turn.lock()?;
-        Self::check_is_free(folder)?;
+        let _turn = Self::take_folder(folder)?;
         // A cache that lacks the date of its book must not pass for a journal.
         let draft = folder.join(DRAFT_FOLDER);
         if exists(&draft)? {
