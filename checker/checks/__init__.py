@@ -7,6 +7,8 @@ from . import amendments, answers, books, chain, money, operation, reads, stays,
 from .replay import Truth
 
 CHECKS: list[Callable[[Truth], Iterator[str]]] = [
+    # First, as a run that got stuck has a record that is cut short, which can mislead the others.
+    operation.head_recovers,
     chain.chain_is_signed,
     chain.chain_obeys_rules,
     chain.height_keeps_up,
@@ -46,7 +48,6 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     money.deposits_end_once,
     money.like_deposits_succeed_once,
     money.pages_need_no_finality,
-    operation.head_recovers,
     operation.nothing_crashes,
     operation.twin_fences_first,
     operation.upgrade_keeps_data,

@@ -71,7 +71,7 @@ class Amender:
             (joiner.folder / f"{scope}.token").write_text(self.rng.randbytes(24).hex())
         for nodes in (cluster.members, cluster.machines, cluster.proxied):
             nodes.append(joiner)
-        await cluster.lay_links()
+        cluster.lay_links()
         cluster.configure(joiner, joiner)
         await joiner.start()
         self.traders.add_owner(joiner.keys["funds"])

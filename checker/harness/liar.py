@@ -37,8 +37,7 @@ class Liar:
         for pair, link in self.cluster.links.items():
             if liars := self._links_ports.keys() & pair:
                 target = link.target_port.to_bytes(2, "big") + u8(pair[0] == min(liars))
-                link.detour = (self._links_ports[min(liars)], target)
-                link.lead_to(link.target_port)
+                link.lead_to(self._links_ports[min(liars)], target)
 
     @contextlib.asynccontextmanager
     async def telling(self, *lies: str, to_all: bool = False) -> AsyncIterator[list[Node]]:

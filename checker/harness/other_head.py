@@ -27,8 +27,8 @@ class OtherHead:
     async def close_stale(self) -> None:
         """Its honest member is down, so the window runs uncontested."""
         cluster = self.cluster
-        await cluster.lay_links()
-        self.main.servers += cluster.servers
+        cluster.lay_links()
+        self.main.proxies += cluster.proxies
         await cluster.make_head()
         self.main.other_head = cluster.head
         for node in cluster.members:

@@ -53,7 +53,7 @@ class Stage:
         self.cluster = cluster = Cluster(self._binary, self.folder, plan, self.http, Recorder(self.folder))
         self.ends.callback(cluster.recorder.close)
         self.ends.push_async_callback(cluster.stop)
-        await cluster.lay_links()
+        cluster.lay_links()
         await cluster.start_ledger()
         await cluster.make_head()
         prepare()
