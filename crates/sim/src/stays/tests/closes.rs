@@ -31,21 +31,35 @@ impl Story {
     }
 }
 
+/// How many blocks it takes, if so many were `left` in the window.
+fn take_a_stay_back(left: u64) -> Verdict<u64> {
+    let mut story = opened(|_| {})?;
+    story.vanish(LOST);
+    story.order(&STAYERS);
+    story.run_until("the window", |it| it.blocks_left() == Some(left))?;
+    let ordered = story.world.ledger.tip().height;
+    story.close()?;
+    while story.await_end()? {}
+    let Phase::Settled { height, .. } = story.on_ledger().phase else { unreachable!() };
+    story.judge()?;
+    Ok(height - ordered)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a close after a signed stay is late")]
+fn a_close_that_takes_a_signed_stay_back_is_paid_as_soon_as_any_other() {
+    let blocks = take_a_stay_back(RUN_BEGINS_AT - 1).expect("it is paid");
+    assert!(blocks <= MIN_WINDOW_BLOCKS + 2, "known issue: a close after a signed stay is late");
+}
+
 #[test]
 fn a_close_that_takes_a_stay_back_is_paid_within_the_window_and_39_blocks() {
     for left in [33, RUN_BEGINS_AT - 1, 1] {
         let story = move || {
-            let mut story = opened(|_| {})?;
-            story.vanish(LOST);
-            story.order(&STAYERS);
-            story.run_until("the window", |it| it.blocks_left() == Some(left))?;
-            let ordered = story.world.ledger.tip().height;
-            story.close()?;
-            while story.await_end()? {}
-            let Phase::Settled { height, .. } = story.on_ledger().phase else { unreachable!() };
+            let blocks = take_a_stay_back(left)?;
             let most = MIN_WINDOW_BLOCKS + RUN_BEGINS_AT + FINALITY_BLOCKS + 3;
-            require!(P5, height - ordered <= most, "it took {} blocks", height - ordered);
-            story.judge()
+            require!(P5, blocks <= most, "it took {blocks} blocks");
+            Ok(())
         };
         story().expect("it is paid in time");
         let is_late = !matches!(with_mutant("sign-a-stay-early", story), Some(Ok(())));
