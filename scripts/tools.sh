@@ -56,29 +56,34 @@ install_node_packages() (
     npm ci --no-audit --no-fund --loglevel error
 ) 9<package-lock.json
 
-# run_parts PREFIX PART...: runs each function PREFIX_PART, also after one fails. Most tests only
-# wait, so parts run side by side, one for every four cores. The first part's output shows as it
-# comes, and each other's in one piece afterwards.
+# run_parts PREFIX BUSY PART...: runs each function PREFIX_PART, also after one fails. The part named
+# BUSY fills the machine, so it runs first and alone, and its output shows as it comes. The others mostly
+# wait, so they run side by side, one for every four cores, and each one's output shows afterwards.
 run_parts() {
-  local logs part failed=() most=$((($(nproc) + 3) / 4))
+  local prefix=$1 busy=$2 logs part failed=() most=$((($(nproc) + 3) / 4))
+  shift 2
   logs=$(mktemp -d)
-  printf '\n=== %s: %s ===\n' "$1" "$2"
-  run_part "$1_$2" "$logs/$2.passed" &
-  for part in "${@:3}"; do
+  if [[ " $* " == *" $busy "* ]]; then
+    printf '\n=== %s: %s ===\n' "$prefix" "$busy"
+    run_part "${prefix}_$busy" "$logs/$busy.passed" &
+    wait
+  fi
+  for part; do
+    [[ $part != "$busy" ]] || continue
     while (($(jobs -pr | wc -l) >= most)); do wait -n || true; done
-    run_part "$1_$part" "$logs/$part.passed" >"$logs/$part" 2>&1 &
+    run_part "${prefix}_$part" "$logs/$part.passed" >"$logs/$part" 2>&1 &
   done
   wait
-  for part in "${@:2}"; do
-    [[ $part == "$2" ]] || { printf '\n=== %s: %s ===\n' "$1" "$part" && cat "$logs/$part"; }
+  for part; do
+    [[ $part == "$busy" ]] || { printf '\n=== %s: %s ===\n' "$prefix" "$part" && cat "$logs/$part"; }
     [[ -e $logs/$part.passed ]] || failed+=("$part")
   done
   rm -r "$logs"
   if ((${#failed[@]})); then
-    printf '\n%s FAILED: %s\n' "$1" "${failed[*]}" >&2
+    printf '\n%s FAILED: %s\n' "$prefix" "${failed[*]}" >&2
     exit 1
   fi
-  printf '\n%s passed: %s\n' "$1" "${*:2}"
+  printf '\n%s passed: %s\n' "$prefix" "$*"
 }
 
 # run_part FUNCTION MARKER: makes the marker unless a command of the function fails.

@@ -13,7 +13,9 @@ use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::support::{DEPOSIT, Net, background, member, spec, text, try_run, wait_for_log};
+use crate::support::{
+    DEPOSIT, Net, background, folder_for_processes, member, spec, text, try_run, wait_for_log,
+};
 
 /// A URL that leads to one ledger process after another.
 pub struct Relay {
@@ -61,14 +63,14 @@ pub struct OtherLedger {
 impl OtherLedger {
     /// A true prefix of the devnet's ledger.
     pub async fn copy_of(net: &Net) -> Result<Self> {
-        let folder = tempfile::tempdir()?;
+        let folder = folder_for_processes();
         std::fs::copy(net.root().join("ledger/journal"), folder.path().join("journal"))?;
         Self::start(folder).await
     }
 
     /// Of another id, and far longer.
     async fn foreign() -> Result<Self> {
-        let ledger = Self::start(tempfile::tempdir()?).await?;
+        let ledger = Self::start(folder_for_processes()).await?;
         let token = headwater_http::Token::read(&ledger.folder.path().join("admin.token"))?;
         LedgerClient::new(&ledger.url, None)?.admin(token).mine(10_000).await?;
         Ok(ledger)

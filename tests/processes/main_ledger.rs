@@ -14,7 +14,9 @@ use headwater_format::{Asset, Entry, HeadId};
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, Rollback};
 use serde_json::Value;
 
-use crate::support::{BINARY, DEPOSIT, Net, background, member, spec, try_run, wait_for_log};
+use crate::support::{
+    BINARY, DEPOSIT, InTime, Net, background, member, spec, try_run, wait_for_log,
+};
 
 /// The arguments with which member 0's firm deposits, through the node at `url`.
 fn deposit(net: &Net, amount_and_more: &str, url: &str) -> String {
@@ -107,7 +109,7 @@ async fn a_result_that_cannot_be_written_is_a_failure_and_the_rerun_pays_nothing
         let mut command = Command::new(BINARY);
         command.current_dir(net.folder(member(0))).args(arguments.split_whitespace()).env_clear();
         let full = std::fs::File::options().write(true).open("/dev/full")?;
-        let output = command.stdin(Stdio::null()).stdout(full).output()?;
+        let output = command.stdin(Stdio::null()).stdout(full).output_in_time()?;
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         assert!(
             String::from_utf8_lossy(&output.stderr).contains("cannot be written"),

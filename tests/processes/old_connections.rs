@@ -3,7 +3,8 @@
 //! With blocks on a timer, real guards must manage that in every trial. With blocks that the test
 //! makes, they must get there at all. The tests of `poll` in `crates/ledger-net` use virtual time.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use headwater_devnet::{Plan, wait_for};
@@ -21,10 +22,34 @@ const TIMED_TRIALS: usize = 3;
 const TRIALS: usize = 2;
 const NEVER: Duration = Duration::from_secs(60);
 
-#[track_caller]
-fn assert_in_time(failure: Failure, lags: &[u64]) {
-    println!("{failure:?}: {lags:?}");
-    assert!(lags.iter().all(|&lag| lag < 3), "{failure:?}: it was seen {lags:?} blocks late");
+/// Between two answers of a process that the machine is not holding up.
+const USUAL_GAP: Duration = Duration::from_millis(200);
+
+/// `trial` gives how many blocks late the tip was seen. Meanwhile `ask_all` asks each process a
+/// question that needs no ledger. The time for which they or this one stood still is not the guard's.
+async fn assert_in_time(
+    failure: Failure,
+    trial: impl Future<Output = Result<u64>>,
+    ask_all: impl AsyncFn() -> Result<()>,
+) -> Result<()> {
+    let (stood, last_answer) = (Cell::new(Duration::ZERO), Cell::new(Instant::now()));
+    let note_gap = || {
+        let gap = last_answer.replace(Instant::now()).elapsed();
+        stood.set(stood.get() + gap.saturating_sub(USUAL_GAP));
+    };
+    let watch = async {
+        loop {
+            ask_all().await?;
+            note_gap();
+            sleep(USUAL_GAP / 10).await;
+        }
+    };
+    let lag = tokio::select! { lag = trial => lag?, failed = watch => return failed };
+    note_gap();
+    let lost = (stood.get().as_millis() as u64).div_ceil(BLOCK_MS);
+    println!("{failure:?}: {lag} blocks late, and the machine took {lost}");
+    ensure!(lag < 3 + lost, "{failure:?}: it was seen too late");
+    Ok(())
 }
 
 #[tokio::test]
@@ -67,15 +92,23 @@ async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do
         };
         wait_for(Some(&process), probe).await
     };
+    let ask_all = async || {
+        for node in &nodes {
+            node.status().await?;
+        }
+        tower.status().await?;
+        Ok(net.ledger_client().info().await.map(drop)?)
+    };
     for failure in FAILURES {
-        let mut lags = Vec::new();
         for _ in 0..TIMED_TRIALS {
             all_see(net.ledger_client().info().await?.height + 1).await?;
-            balancer.fail_open_connections(failure);
-            // A poll that is under way still brings the next block.
-            lags.push(all_see(net.ledger_client().info().await?.height + 2).await?);
+            let trial = async {
+                balancer.fail_open_connections(failure);
+                // A poll that is under way still brings the next block.
+                all_see(net.ledger_client().info().await?.height + 2).await
+            };
+            assert_in_time(failure, trial, &ask_all).await?;
         }
-        assert_in_time(failure, &lags);
     }
     let admin = net.ledger_admin()?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
@@ -129,17 +162,18 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
     behind.look().await?;
     behind.next().await;
     for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
-        let mut lags = Vec::new();
         for _ in 0..TIMED_TRIALS {
-            let wanted = height().await? + 2;
-            balancer.fail_open_connections(failure);
-            tokio::select! {
-                () = probe_for(10) => {}
-                () = async { while behind.next().await.tip.height < wanted {} } => {}
-            }
-            lags.push(height().await?.saturating_sub(wanted));
+            let trial = async {
+                let wanted = height().await? + 2;
+                balancer.fail_open_connections(failure);
+                tokio::select! {
+                    () = probe_for(10) => {}
+                    () = async { while behind.next().await.tip.height < wanted {} } => {}
+                }
+                Ok(height().await?.saturating_sub(wanted))
+            };
+            assert_in_time(failure, trial, async || height().await.map(drop)).await?;
         }
-        assert_in_time(failure, &lags);
     }
     let admin = net.ledger_admin()?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;

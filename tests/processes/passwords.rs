@@ -3,7 +3,7 @@
 use anyhow::Result;
 use headwater_devnet::wait_for;
 
-use crate::support::{BINARY, Net, member, spec, wait_for_log};
+use crate::support::{BINARY, InTime, Limit, Net, member, spec, wait_for_log};
 
 const WORD: &str = "made,up-password";
 
@@ -30,6 +30,7 @@ async fn a_node_shows_its_ledgers_url_without_the_password() -> Result<()> {
     shown += &std::fs::read_to_string(node.log())?;
     for arguments in [&["ledger", "info"][..], &["ledger", "info", "--help"]] {
         let mut command = tokio::process::Command::new(BINARY);
+        let _limit = Limit::of(format!("{arguments:?}"));
         let output = command.args(arguments).env("HEADWATER_LEDGER_URL", &url).output().await?;
         shown += &String::from_utf8([output.stdout, output.stderr].concat())?;
     }
@@ -54,7 +55,8 @@ fn a_url_that_is_given_without_its_option_is_refused_without_its_password() {
         for start in ["https://", ""] {
             let line = line.replace("URL", &format!("{start}acme:{WORD}@127.0.0.1/x?key=hunter"));
             let mut command = std::process::Command::new(BINARY);
-            let output = command.args(line.split(' ')).current_dir(&folder).output().unwrap();
+            let output =
+                command.args(line.split(' ')).current_dir(&folder).output_in_time().unwrap();
             let shown = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
             assert_eq!(output.status.code(), Some(code), "{line}: {shown}");
             let is_hidden = |secret| !shown.contains(secret);

@@ -135,7 +135,8 @@ async fn a_row_whose_id_was_used_alone_is_checked_before_any_is_paid() {
 fn an_empty_id_is_wrong_usage() {
     for id in ["", " "] {
         let mut command = std::process::Command::new(BINARY);
-        let output = command.args(["withdraw", "5", "--key", "none", "--id", id]).output().unwrap();
+        let output =
+            command.args(["withdraw", "5", "--key", "none", "--id", id]).output_in_time().unwrap();
         assert_eq!(output.status.code(), Some(2));
         assert!(String::from_utf8_lossy(&output.stderr).contains("an id cannot be empty"));
     }
@@ -144,8 +145,9 @@ fn an_empty_id_is_wrong_usage() {
 #[test]
 fn a_fraction_of_the_coin_is_wrong_usage() {
     for verb in ["withdraw", "deposit"] {
-        let output =
-            std::process::Command::new(BINARY).args([verb, "1.5", "--key", "none"]).output();
+        let output = std::process::Command::new(BINARY)
+            .args([verb, "1.5", "--key", "none"])
+            .output_in_time();
         assert_eq!(output.unwrap().status.code(), Some(2));
     }
 }

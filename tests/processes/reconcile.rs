@@ -118,8 +118,10 @@ async fn statements_archives_and_the_payout_agree() {
     assert_fails(&at, &format!("{whole} --to 2999-01-01 {node}"), "ends before");
 
     let as_csv = format!("{period} {node} --out statement.csv --manifest manifest.json");
-    let written =
-        std::process::Command::new(BINARY).current_dir(&at).args(as_csv.split(' ')).output();
+    let written = std::process::Command::new(BINARY)
+        .current_dir(&at)
+        .args(as_csv.split(' '))
+        .output_in_time();
     assert!(written.unwrap().status.success());
     let csv = std::fs::read_to_string(at.join("statement.csv")).unwrap();
     let kinds: Vec<_> = csv.lines().map(|line| line.split(',').next().unwrap()).collect();

@@ -77,8 +77,10 @@ async fn one_workbook_has_several_accounts_with_true_texts_numbers_and_times() {
         "is for head",
     );
     let command = format!("statement {first} {second} --out books.xlsx {node}");
-    let made =
-        std::process::Command::new(BINARY).current_dir(&at).args(command.split(' ')).output();
+    let made = std::process::Command::new(BINARY)
+        .current_dir(&at)
+        .args(command.split(' '))
+        .output_in_time();
     assert!(made.unwrap().status.success());
 
     let mut book: Xlsx<_> = calamine::open_workbook(at.join("books.xlsx")).unwrap();

@@ -185,7 +185,7 @@ fn systemctl_reload(unit: &str, pid: u32, report: &Path) -> Result<(), String> {
     let script = lines.join(" && ").replace("$$", "$").replace("/bin/kill", "kill");
     let mut shell = std::process::Command::new("sh");
     shell.args(["-c", &script]).env("MAINPID", pid.to_string()).env(REPORT, report);
-    let ran = shell.output().unwrap();
+    let ran = shell.output_in_time().unwrap();
     ran.status.success().then_some(()).ok_or(String::from_utf8_lossy(&ran.stdout).into())
 }
 

@@ -14,7 +14,8 @@ async fn a_statement_replaces_only_a_statement() {
         let arguments = format!(
             "statement {whose} --url {url} --token-file token --manifest manifest.json --out {out}"
         );
-        let output = Command::new(BINARY).current_dir(&at).args(arguments.split(' ')).output();
+        let output =
+            Command::new(BINARY).current_dir(&at).args(arguments.split(' ')).output_in_time();
         output.unwrap().status.success()
     };
     // As `mktemp` leaves it.

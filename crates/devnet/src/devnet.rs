@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use headwater_client::{Client, api::Condition};
 use headwater_ledger_net::{LedgerAdmin, LedgerClient};
 use tokio::time::Instant;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::{MachineId, MemberId, Plan, Process, layout};
 
 /// For each wait. Thousands of processes on a few cores start slowly.
-const PATIENCE: Duration = Duration::from_secs(300);
+pub const PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The system shares cores by thread, so on a busy machine a crowd of members would starve the
 /// ledger, which stands in for machines of its own. With more than this many, they give way to it.
@@ -239,17 +239,17 @@ where
 {
     let deadline = Instant::now() + PATIENCE;
     let log = || process.map(Process::log_tail).unwrap_or_default();
-    loop {
-        let error = match probe().await {
-            Ok(value) => return Ok(value),
-            Err(error) => error,
+    let mut error = anyhow!("the first try has not ended");
+    while Instant::now() < deadline {
+        error = match tokio::time::timeout_at(deadline, probe()).await {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) => error,
+            Err(_) => break,
         };
         if let Some(status) = process.and_then(Process::exit_status) {
             bail!("it ended ({status}). {}", log());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
-        if Instant::now() >= deadline {
-            bail!("{error:#}. {}", log());
-        }
     }
+    bail!("{error:#}. {}", log())
 }

@@ -14,7 +14,7 @@ mod process;
 mod spec;
 mod stays;
 
-pub use devnet::{Devnet, wait_for};
+pub use devnet::{Devnet, PATIENCE, wait_for};
 pub use machine::*;
 pub use next_release::write_next_release;
 pub use plan::Plan;

@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use super::{Shell, first_entry, funds_key};
 use crate::support::{
-    BINARY, DEPOSIT, Net, assert_fails, background, member, run, spec, text, try_run, wait_for_log,
+    BINARY, DEPOSIT, InTime, Net, assert_fails, background, member, run, spec, text, try_run,
+    wait_for_log,
 };
 
 #[tokio::test]
@@ -198,7 +199,8 @@ async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
     let payer = format!("{} {} --own-member", payer.replace(&url, &slow.await), net.naming());
     let pay = format!("--json pay {} 7 --id first --timeout 10 {payer}", net.address(member(1)));
     let mut command = std::process::Command::new(BINARY);
-    let output = command.current_dir(folder).args(pay.split(' ')).env_clear().output().unwrap();
+    let output =
+        command.current_dir(folder).args(pay.split(' ')).env_clear().output_in_time().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.contains("reading this account's history"), "{said}");
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT - 7 - 7);

@@ -49,7 +49,8 @@ async fn an_asset_is_deposited_paid_and_withdrawn_and_old_programs_see_none_of_i
     assert_eq!(market.statement(&format!("--owner {} --asset EUR", own.owner)), lines);
     assert_eq!(market.statement(&format!("--owner {}", own.owner)), lines[..1]);
     let arguments = format!("statement {payee} --asset EUR {node} --manifest manifest.json");
-    let sheet = Command::new(BINARY).current_dir(folder).args(arguments.split(' ')).output();
+    let sheet =
+        Command::new(BINARY).current_dir(folder).args(arguments.split(' ')).output_in_time();
     let sheet = String::from_utf8(sheet.unwrap().stdout).unwrap();
     assert!(sheet.contains(",12.50,10012.50,") && sheet.ends_with(",EUR\n"), "{sheet}");
     let feed =

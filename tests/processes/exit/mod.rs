@@ -44,7 +44,7 @@ struct Watchtower {
 impl Watchtower {
     /// For the honest member. The ledger is not up yet.
     async fn start(plan: &mut Plan) -> Result<Self> {
-        let (folder, fuel) = (tempfile::tempdir()?, SecretKey::generate());
+        let (folder, fuel) = (crate::support::folder_for_processes(), SecretKey::generate());
         let entry = |amount| Entry::new(amount, Address::owner_only(fuel.public()));
         plan.spec.extra_genesis.extend(fuel_plan(&plan.spec.terms).into_iter().map(entry));
         write_key(&folder.path().join("fuel.key"), &fuel)?;
@@ -411,9 +411,7 @@ async fn an_owner_claims_its_page_while_a_flood_holds_up_the_members() -> Result
 
     let admin = stage.devnet.ledger_admin()?;
     admin.flood(Flood { fee: 50, blocks: 100_000 }).await?;
-    for (id, _) in stage.devnet.members() {
-        stage.devnet.client(id)?.end(stage.devnet.plan().manifests[0].head_id()).await?;
-    }
+    crate::support::end_head(&stage.devnet).await?;
     stage.wait_for_head(|head| head.settled_height.is_some()).await?;
     admin.mine(10).await?;
     assert_eq!(stage.payouts(Address::owner_only(owner)).await?, [0; 0]);

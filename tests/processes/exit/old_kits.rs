@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use super::*;
 use crate::support::BINARY;
+use crate::support::InTime;
 
 const EXIT: &str = "--key head.key --fuel-key fuel.key";
 
@@ -25,7 +26,7 @@ async fn outcome_of(stage: &Stage, arguments: &str) -> Result<(Option<i32>, Valu
     let mut command = Command::new(BINARY);
     command.args(arguments.split(' ')).current_dir(stage.devnet.folder(HONEST));
     command.args(["--json", "--ledger", &stage.devnet.plan().ledger_url()]);
-    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    let output = tokio::task::spawn_blocking(move || command.output_in_time()).await??;
     Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
 }
 

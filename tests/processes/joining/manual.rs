@@ -71,7 +71,7 @@ impl Firm {
     }
 
     fn try_run(&mut self, command: &str) -> Result<String> {
-        let output = Command::new("bash").args(["-c", &self.script(command)]).output()?;
+        let output = Command::new("bash").args(["-c", &self.script(command)]).output_in_time()?;
         ensure!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }
@@ -126,14 +126,6 @@ impl Firm {
             Ok(printed)
         };
         wait_for(None, probe).await.unwrap()
-    }
-}
-
-impl Drop for Firm {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.services.iter().for_each(|process| eprintln!("{}", process.log_tail()));
-        }
     }
 }
 

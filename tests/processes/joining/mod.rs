@@ -136,10 +136,7 @@ async fn a_head_key_or_a_fuel_key_serves_one_head_at_a_time() {
         assert!(!folder.join("data").exists());
     }
 
-    let head_id = net.plan().manifests[0].head_id();
-    for index in [0, 1] {
-        net.client(member(index)).unwrap().end(head_id).await.unwrap();
-    }
+    end_head(&net).await.unwrap();
     net.wait_for_status(member(0), |status| status.condition == Condition::Settled).await;
     run(&fuel, &format!("{} --out again.json", combine(&url)));
 }
@@ -187,7 +184,7 @@ fn unsigned_changed_and_repeated_cards_are_refused() {
 
 #[test]
 fn a_mistake_in_the_configuration_names_its_field() {
-    let (root, plan) = (tempfile::tempdir().unwrap(), Plan::new(spec(2)).unwrap());
+    let (root, plan) = (folder_for_processes(), Plan::new(spec(2)).unwrap());
     let [(folder, _), _] = join(root.path(), &plan, &plan.ledger_id.to_string());
     let good = fs::read_to_string(folder.join("node.toml")).unwrap();
     fs::write(folder.join("node.toml"), format!("\u{feff}{}", good.replace('\n', "\r\n"))).unwrap();

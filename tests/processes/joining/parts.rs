@@ -16,7 +16,7 @@ const PARTS: &str = "--api node.example:7400 --tower [2001:db8::1]:7402 \
 
 /// The first firm's folder, and its command with no options. No ledger runs at the plan's port.
 fn ready(address: &str) -> ((TempDir, Plan), PathBuf, String) {
-    let (root, plan) = (tempfile::tempdir().unwrap(), Plan::new(spec(2)).unwrap());
+    let (root, plan) = (folder_for_processes(), Plan::new(spec(2)).unwrap());
     let [folder, other] = [0, 1].map(|firm| start_card(root.path(), firm, address));
     [&folder, &other].into_iter().for_each(|it| sign_card(it));
     run(&folder, &format!("manifest new {CARDS} --ledger {}", plan.ledger_id));
@@ -151,7 +151,7 @@ fn parts_that_could_not_reach_each_other_are_refused() {
     ] {
         let mut command = std::process::Command::new(BINARY);
         command.current_dir(&folder).args(format!("{configure} {options}").split(' '));
-        let output = command.output().unwrap();
+        let output = command.output_in_time().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(complaint), "{options}: {said}");
     }

@@ -103,6 +103,6 @@ async fn a_node_that_is_linked_is_told_too() {
     behind.until(|it| it.release != release && it.member.condition == Condition::Saving).await;
     let mut stage = std::process::Command::new(&old);
     stage.args(["upgrade", "stage", BINARY]).current_dir(&behind.folder);
-    assert!(stage.status().unwrap().success());
+    assert!(stage.output_in_time().unwrap().status.success());
     behind.runs(&release).await;
 }

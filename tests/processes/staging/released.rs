@@ -46,7 +46,7 @@ async fn switch(spec: Spec) -> (Net, TempDir) {
     let stage = |folder: &Path, target: &[&str]| {
         let mut stage = std::process::Command::new(old());
         stage.args(["upgrade", "stage", BINARY]).args(target).current_dir(folder);
-        assert!(stage.status().unwrap().success());
+        assert!(stage.output_in_time().unwrap().status.success());
     };
     for firm in 0..net.towers().len() {
         let folder = net.folder(member(firm));

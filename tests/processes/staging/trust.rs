@@ -75,9 +75,9 @@ async fn a_process_whose_start_would_fail_holds_the_switch_up_and_runs_on() {
     // The question that release 0.8.0 puts to it.
     let mut trial = Command::new(&programs_in(&nodes[1].data())[0]);
     trial.current_dir(&nodes[1].folder).args(["--json", "node", "node.toml", "--help"]);
-    assert!(trial.output().unwrap().status.success());
+    assert!(trial.output_in_time().unwrap().status.success());
     std::fs::rename(nodes[1].folder.join("head.key"), &aside).unwrap();
-    assert!(!trial.output().unwrap().status.success());
+    assert!(!trial.output_in_time().unwrap().status.success());
 
     // Its last yes may still stand.
     nodes[0].stage(&net);

@@ -166,7 +166,7 @@ async fn the_lost_firm_has_every_coin_with_release_0_9_0_and_cannot_end_the_new_
         let mut run = std::process::Command::new("timeout");
         run.arg("15").arg(std::env::var("OLD_BINARY").unwrap()).arg("--json");
         run.current_dir(&desk.folder).args(format!("{command} {}", desk.ledger).split_whitespace());
-        let output = run.output().unwrap();
+        let output = run.output_in_time().unwrap();
         serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
     };
     // It waits for ever for a settlement.

@@ -129,7 +129,7 @@ impl Files {
     }
 
     fn unpack_with(name: &str, options: &[&str]) -> Result<Self> {
-        let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
+        let (folder, packed) = (crate::support::folder_for_processes(), format!("{FOLDER}/{name}"));
         let tar = Command::new("tar")
             .args(["-xf", &packed])
             .args(options)

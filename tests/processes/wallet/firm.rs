@@ -57,7 +57,7 @@ impl Firm {
     }
 
     pub async fn prepare_in(spec: Spec, funds: u64) -> Self {
-        let (net, folder) = (Net::funded(spec).await, tempfile::tempdir().unwrap());
+        let (net, folder) = (Net::funded(spec).await, folder_for_processes());
         let (at, key, owner) = (folder.path(), SecretKey::generate(), net.address(member(0)).owner);
         let account = Address::new(owner, Some(key.public()));
         if funds > 0 {

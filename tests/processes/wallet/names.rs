@@ -78,6 +78,7 @@ pub async fn restart_under_name_server(firm: &Firm, config: &Value) -> Process {
 async fn failure_under_name_server(folder: &Path, setting: &str, line: &str) -> Option<String> {
     let mut command = tokio::process::Command::new("env");
     command.current_dir(folder).args(setting.split_whitespace()).args(with_name_server(folder));
+    let _limit = Limit::of(format!("{line:?}"));
     let output = command.args(line.split_whitespace()).output().await.unwrap();
     (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
 }

@@ -17,7 +17,7 @@ use crate::support::*;
 #[tokio::test]
 async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
     let (net, next, folder) =
-        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, folder_for_processes());
     let (desk, later) = (Desk::new(&net, folder.path()), Desk::new(&next, folder.path()));
     let (first, payee) = (desk.account("first", 1000).await, net.address(member(1)));
     desk.account("second", 1000).await;
@@ -46,7 +46,7 @@ async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
 /// A member could make a head up, in which nothing was ever paid.
 #[tokio::test]
 async fn an_id_needs_its_head_named() {
-    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (net, folder) = (Net::funded(spec(2)).await, folder_for_processes());
     let mut desk = Desk::new(&net, folder.path());
     desk.node = desk.node.replace(&net.naming(), "");
     let head = net.plan().manifests[0].head_id();
@@ -192,7 +192,7 @@ async fn a_receipt_shows_the_payment_and_no_change() {
 
 #[tokio::test]
 async fn a_payment_with_no_id_is_not_taken_for_one_that_timed_out_long_ago() {
-    let (net, folder) = (Net::funded(spec(3)).await, tempfile::tempdir().unwrap());
+    let (net, folder) = (Net::funded(spec(3)).await, folder_for_processes());
     let desk = Desk::new(&net, folder.path());
     desk.account("own", 1000).await;
     let pay = format!("pay {} 10 --key own.key --journal j", net.address(member(1)));
@@ -214,7 +214,7 @@ async fn a_payment_with_no_id_is_not_taken_for_one_that_timed_out_long_ago() {
 #[tokio::test]
 async fn an_unfinished_payment_with_no_id_is_not_made_again_in_another_head() {
     let (net, next, folder) =
-        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, folder_for_processes());
     let (desk, later) = (Desk::new(&net, folder.path()), Desk::new(&next, folder.path()));
     let own = desk.account("own", 1000).await;
     next.pay(member(0), Output::new(1000, own)).await.unwrap();
@@ -232,7 +232,7 @@ async fn an_unfinished_payment_with_no_id_is_not_made_again_in_another_head() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_command_stays_in_its_head_when_a_url_goes_to_another() {
     let (net, next, folder) =
-        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, folder_for_processes());
     let (mut desk, moved) = (Desk::new(&net, folder.path()), Liar::start(&net).await);
     let (own, payee) = (desk.account("own", 1000).await, net.address(member(1)));
     next.pay(member(0), Output::new(1000, own)).await.unwrap();
