@@ -17,7 +17,7 @@ impl Address {
     }
 
     /// A `Rekey` of the result says that this account has moved here from the head with that tag.
-    /// Only releases up to 0.9.0 moved accounts.
+    /// Only releases up to 0.10.0 moved accounts.
     pub fn signpost(self, from: HeadTag) -> Self {
         let mut key = hash_of("signpost", &self.account()).0;
         key[..from.len()].copy_from_slice(&from);

@@ -35,7 +35,7 @@ pub(crate) struct Health {
     /// Whether it has links to both others, and both have started.
     pub has_both_mates: bool,
     pub is_tower_out: bool,
-    /// Release 0.9.0 has started it, so its log takes no record about a stay.
+    /// A release before 0.11.0 has started it, so its log takes no record about a stay.
     pub predates_stays: bool,
     /// By bit, in the order of the roster: the names under which it has met two nodes.
     pub twins: u8,

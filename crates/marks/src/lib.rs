@@ -57,17 +57,17 @@ pub struct Reply {
     pub obstacle: Option<String>,
     /// The contact's.
     pub asked_us: Option<u64>,
-    /// Release 0.9.0 has started the watchtower. The connection says so, as that release takes no
+    /// A release before 0.11.0 has started the watchtower. The connection says so, as that release takes no
     /// longer reply.
     #[borsh(skip)]
     pub predates_stays: bool,
 }
 
-/// For a watchtower that release 0.9.0 has started, and that knows this manifest. If its staged
+/// For a watchtower that a release before 0.11.0 has started, and that knows this manifest. If its staged
 /// program fails, that release runs, and sees only the head's first life.
 pub fn obstacle_after_a_stay(known: &Manifest) -> Option<&'static str> {
     (!known.is_of_first_life() && !mutant("a-staged-tower-vouches-after-a-stay")).then_some(
-        "release 0.9.0 has started it, which cannot guard after a stay: install the new release \
+        "a release before 0.11.0 has started it, which cannot guard after a stay: install the new release \
          there, and restart it",
     )
 }

@@ -22,7 +22,7 @@ use crate::{PartingState, Program, Release};
 
 const LEGACY_VARIABLE: &str = "HEADWATER_LEGACY";
 const HEARD_VARIABLE: &str = "HEADWATER_HEARD";
-/// The release of the program that the process began with. Release 0.9.0 does not leave it.
+/// The release of the program that the process began with. A release before 0.11.0 does not leave it.
 const INSTALLED_VARIABLE: &str = "HEADWATER_INSTALLED";
 const CHECK_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -134,7 +134,7 @@ impl Image {
         left_in(HEARD_VARIABLE)?.parse().ok()
     }
 
-    /// Whether release 0.9.0 has started this process, and so would guard if this program failed.
+    /// Whether a release before 0.11.0 has started this process, and so would guard if this program failed.
     pub fn predates_stays() -> bool {
         installed_release().is_none()
     }

@@ -160,7 +160,7 @@ pub(crate) struct Checkpoints {
     returns: AtomicU64,
     /// Held by whoever changes a checkpoint file.
     partial: Mutex<BTreeMap<u64, Partial>>,
-    /// False in a folder that release 0.9.0 must still be able to read.
+    /// False in a folder that releases before 0.11.0 must still be able to read.
     pub may_pack: bool,
 }
 

@@ -13,7 +13,7 @@ use crate::{Aligned, Disk, DiskFile, frame::checksum};
 
 /// Goes up in each release that adds a kind of record or frame, so that older ones refuse the folder.
 pub const FORMAT_VERSION: u32 = 5;
-/// That of release 0.9.0. It has no packed frames or pieces, and no fillers.
+/// That of releases 0.9.0 and 0.10.0. It has no packed frames or pieces, and no fillers.
 pub const PLAIN_VERSION: u32 = 4;
 /// Later formats have only added to it.
 const OLDEST_VERSION: u32 = 1;

@@ -167,7 +167,7 @@ impl Log {
     fn admit(&self, records: &[Record]) -> io::Result<()> {
         if self.shuts_out_installed_release(records) {
             return Err(io::Error::other(
-                "release 0.9.0 has started this node, and could not guard from a log that has a \
+                "a release before 0.11.0 has started this node, and could not guard from a log that has a \
                  stay: install the new release here, and restart the node",
             ));
         }

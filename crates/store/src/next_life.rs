@@ -4,10 +4,11 @@
 //! checkpoints all go by number. So all that came of those rounds goes at a start, before any reader
 //! has the store. Each step can be repeated, and the last is to log the new life's first certificate.
 
+mod layout;
+
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Beginning, Certificate, EntryId, HeadId, LifeId, Manifest};
 use headwater_mutants::mutant;
@@ -15,7 +16,7 @@ use headwater_mutants::mutant;
 use crate::{Database, Log, Record, Summary};
 
 /// A life in which the member goes on, by a stay that is final.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct NextLife {
     /// From the head's first manifest up to that life's.
     pub editions: Vec<Manifest>,
@@ -23,7 +24,7 @@ pub struct NextLife {
 }
 
 /// The operator's orders about a stay, and what has come of the last. It belongs to one life.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Staying {
     pub order: Option<Vec<u8>>,
     pub close: Option<StandingClose>,
@@ -31,7 +32,7 @@ pub struct Staying {
 }
 
 /// A close that was ordered while a signature on a stay may have been out.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StandingClose {
     /// The head may have gone on already, so it holds in whatever life follows.
     Undated,
@@ -43,7 +44,7 @@ pub enum StandingClose {
 }
 
 /// The inputs of pending transfers whose owners a stay has paid out.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct PaidOut {
     /// The snapshot on which a life was settled had these.
     pub unspent: Vec<EntryId>,

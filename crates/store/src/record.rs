@@ -192,7 +192,7 @@ pub struct Summary {
     pub staying: Staying,
     #[borsh(skip)]
     pub is_left_out: bool,
-    /// The folder is in the format of release 0.9.0, which must still be able to guard from it.
+    /// The folder is in the format of releases 0.9.0 and 0.10.0, which must still be able to guard from it.
     #[borsh(skip)]
     pub is_plain: bool,
     /// This start found that records which had been synced are gone.

@@ -34,8 +34,8 @@ impl BorshSerialize for Opening {
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
         let Summary { word_ms, pending_after, successions, refusable, pending_at, .. } =
             &self.facts;
-        let stays = (&self.facts.life, &self.facts.staying, self.facts.is_left_out);
-        let has_stays = stays != (&None, &Default::default(), false);
+        let staying = Some(&self.facts.staying).filter(|it| **it != Default::default());
+        let has_stays = self.facts.life.is_some() || staying.is_some() || self.facts.is_left_out;
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
             && pending_at.is_empty()
@@ -48,7 +48,11 @@ impl BorshSerialize for Opening {
         (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
             .serialize(writer)?;
         match (&self.facts.amending, &self.facts.chosen) {
-            newest if has_stays => (newest, stays).serialize(writer),
+            newest if has_stays => {
+                (newest, &self.facts.life, staying).serialize(writer)?;
+                // A node that 0.10.0 has led into a new life can still fall back on that release.
+                if self.facts.is_left_out { true.serialize(writer) } else { Ok(()) }
+            }
             (None, None) => Ok(()),
             newest => newest.serialize(writer),
         }
@@ -75,7 +79,8 @@ impl BorshDeserialize for Opening {
         let facts = Summary { refusable: added_later(rest)?, ..facts };
         let facts = Summary { amending: added_later(rest)?, ..facts };
         let facts = Summary { chosen: added_later(rest)?, ..facts };
-        let (life, staying, is_left_out) = added_later(rest)?;
+        let (life, staying): (_, Option<_>) = added_later(rest)?;
+        let (staying, is_left_out) = (staying.unwrap_or_default(), added_later(rest)?);
         let facts = Summary { life, staying, is_left_out, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
@@ -84,8 +89,8 @@ impl BorshDeserialize for Opening {
     }
 }
 
-/// An earlier release's opening ends before it.
-fn added_later<T: BorshDeserialize + Default>(rest: &mut &[u8]) -> io::Result<T> {
+/// What an earlier release wrote ends before it.
+pub(crate) fn added_later<T: BorshDeserialize + Default>(rest: &mut &[u8]) -> io::Result<T> {
     if rest.is_empty() { Ok(T::default()) } else { T::deserialize(rest) }
 }
 

@@ -23,7 +23,7 @@ const CERTIFICATE_PATH: &str = "/v1/certificate";
 /// Frozen, as a member and its watchtower may run different releases.
 const RELEASE_PATH: &str = "/v1/release";
 const CONTACT_PATH: &str = "/v1/contact";
-/// On the response that opens a contact, unless release 0.9.0 has started the watchtower.
+/// On the response that opens a contact, unless a release before 0.11.0 has started the watchtower.
 const GUARDS_STAYS_HEADER: &str = "headwater-guards-stays";
 /// The largest certificate, with 16 members and 64 unpaid withdrawals, is under 7 KiB, and all
 /// marks are under 3.

@@ -1,4 +1,4 @@
-//! Archives of earlier heads, whose ids a release up to 0.9.0 has given to this journal.
+//! Archives of earlier heads, whose ids a release up to 0.10.0 has given to this journal.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;

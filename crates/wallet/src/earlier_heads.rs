@@ -1,4 +1,4 @@
-//! What a journal keeps of earlier heads outside its cache, which can be lost. Releases up to 0.9.0
+//! What a journal keeps of earlier heads outside its cache, which can be lost. Releases up to 0.10.0
 //! brought accounts over from one head into the next, and what they told callers there must stay.
 
 mod moves;

@@ -103,7 +103,7 @@ fn with_a_group(members: usize) -> Spec {
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_if_this_one_is_damaged() {
     let (net, _bin) = switched(spec(2)).await;
     damage_program(&nodes(&net)[1].data());
@@ -111,7 +111,7 @@ async fn it_contests_if_this_one_is_damaged() {
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_if_this_one_keeps_failing() {
     let (net, _bin) = switched(spec(2)).await;
     count_failed_starts(&nodes(&net)[1].data());
@@ -119,7 +119,7 @@ async fn it_contests_if_this_one_keeps_failing() {
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_at_any_one_node_of_a_group() {
     for (at, spoil) in (1..).zip([damage_program, count_failed_starts, damage_program]) {
         let (net, _bin) = switched(with_a_group(2)).await;
@@ -131,7 +131,7 @@ async fn it_contests_at_any_one_node_of_a_group() {
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_at_a_watchtower() {
     for spoil in [damage_program, count_failed_starts] {
         let (net, _bin) = switched(Spec { towers: true, ..spec(2) }).await;
@@ -143,7 +143,7 @@ async fn it_contests_at_a_watchtower() {
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_after_this_one_has_taken_an_order_to_close_with_no_ledger() {
     let (net, bin) = switched(spec(2)).await;
     net.start_members().unwrap();
@@ -153,7 +153,7 @@ async fn it_contests_after_this_one_has_taken_an_order_to_close_with_no_ledger()
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn it_contests_at_a_follower_after_a_leader_with_this_one_installed_has_taken_that_order() {
     let (net, bin) = switch(with_a_group(2)).await;
     install(&bin, BINARY);
@@ -173,7 +173,7 @@ async fn it_contests_at_a_follower_after_a_leader_with_this_one_installed_has_ta
 }
 
 #[tokio::test]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn its_nodes_save_with_watchtowers_of_this_one() {
     let (net, bin) = start_old(Spec { towers: true, ..spec(2) }).await;
     install(&bin, BINARY);

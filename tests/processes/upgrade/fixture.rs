@@ -35,6 +35,8 @@ pub enum Release {
     V0_8,
     /// `5eaf240`
     V0_9,
+    /// `b6a8f96`
+    V0_10,
 }
 
 /// What the released version did.
@@ -112,6 +114,7 @@ impl Files {
             Release::V0_7 => "f4c8fd9.tar.xz",
             Release::V0_8 => "b2e6740.tar.xz",
             Release::V0_9 => "5eaf240.tar.xz",
+            Release::V0_10 => "b6a8f96.tar.xz",
         })
     }
 

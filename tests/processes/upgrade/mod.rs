@@ -35,6 +35,11 @@ macro_rules! for_each_release {
             async fn v0_9_0() -> anyhow::Result<()> {
                 super::$name(Release::V0_9).await
             }
+
+            #[tokio::test]
+            async fn v0_10_0() -> anyhow::Result<()> {
+                super::$name(Release::V0_10).await
+            }
         }
     )*};
 }

@@ -1,4 +1,4 @@
-//! A wallet that release 0.9.0 has moved from one head into the next.
+//! A wallet that release 0.9.0 or 0.10.0 has moved from one head into the next.
 
 use std::process::Command;
 
@@ -13,8 +13,8 @@ use super::fixture::{Files, SPARE_JOURNAL, Upgraded};
 use super::open::Wallet;
 use crate::support::{assert_fails, member, run, text};
 
-async fn upgrade() -> Result<(Upgraded, Value)> {
-    let old = Upgraded::start_on(Files::unpack_file("5eaf240-moved.tar.xz")?, "open").await?;
+async fn upgrade(file: &str) -> Result<(Upgraded, Value)> {
+    let old = Upgraded::start_on(Files::unpack_file(file)?, "open").await?;
     old.net.members().try_for_each(|(_, node)| node.start())?;
     old.net.wait_until_all_saving().await?;
     let facts = read_json(&old.files.path("facts.json"))?;
@@ -43,9 +43,8 @@ async fn assert_feed_is_as_it_was(wallet: &Wallet, facts: &Value) -> Result<()> 
     Ok(())
 }
 
-#[tokio::test]
-async fn it_keeps_its_statuses_its_feed_and_its_old_addresses() -> Result<()> {
-    let (old, facts) = upgrade().await?;
+async fn it_keeps_its_statuses_its_feed_and_its_old_addresses(file: &str) -> Result<()> {
+    let (old, facts) = upgrade(file).await?;
     let (wallet, before) = (Wallet::start(&old, "journal").await?, balance(&old).await?);
     for (order, report) in told(&facts) {
         let again = wallet.order(order).await?;
@@ -75,9 +74,8 @@ async fn it_keeps_its_statuses_its_feed_and_its_old_addresses() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn it_pays_no_old_id_again_once_its_cache_or_its_journal_is_lost() -> Result<()> {
-    let (old, facts) = upgrade().await?;
+async fn it_pays_no_old_id_again_once_its_cache_or_its_journal_is_lost(file: &str) -> Result<()> {
+    let (old, facts) = upgrade(file).await?;
     let (home, before) = (old.files.path("wallet"), balance(&old).await?);
     std::fs::remove_dir_all(home.join(SPARE_JOURNAL).join("cache"))?;
     for is_new in [false, true] {
@@ -99,10 +97,10 @@ async fn it_pays_no_old_id_again_once_its_cache_or_its_journal_is_lost() -> Resu
     Ok(())
 }
 
-#[tokio::test]
-async fn its_feed_begins_at_feed_from_and_no_journal_is_made_while_its_first_key_can_spend()
--> Result<()> {
-    let (old, facts) = upgrade().await?;
+async fn its_feed_begins_at_feed_from_and_no_journal_is_made_while_its_first_key_can_spend(
+    file: &str,
+) -> Result<()> {
+    let (old, facts) = upgrade(file).await?;
     let (home, tip) = (old.files.path("wallet"), &facts["feed"][2]);
     let start = HeadMark::of(old.net.plan().manifests[0].head_id()).put_on(0);
     let mut config = std::fs::read_to_string(home.join("wallet.toml"))?.parse::<toml::Table>()?;
@@ -123,9 +121,8 @@ async fn its_feed_begins_at_feed_from_and_no_journal_is_made_while_its_first_key
     Ok(())
 }
 
-#[tokio::test]
-async fn one_whose_move_has_not_finished_is_left_as_it_is() -> Result<()> {
-    let (old, _) = upgrade().await?;
+async fn one_whose_move_has_not_finished_is_left_as_it_is(file: &str) -> Result<()> {
+    let (old, _) = upgrade(file).await?;
     let home = old.files.path("wallet");
     // That points the first wallet's file at this run's member and ledger.
     Wallet::start(&old, "journal").await?.process.stop().await?;
@@ -137,8 +134,31 @@ async fn one_whose_move_has_not_finished_is_left_as_it_is() -> Result<()> {
     pack.args(["-c", "--sort=name", "till-journal"]).current_dir(&home);
     let before = pack.output()?.stdout;
     for serve in ["wallet serve --check", "wallet serve"] {
-        assert_fails(&home, serve, "run that command again with release 0.9.0");
+        assert_fails(&home, serve, "run that command again with the release that began it");
     }
     assert!(!before.is_empty() && pack.output()?.stdout == before);
     Ok(())
+}
+
+macro_rules! for_both_releases {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[tokio::test]
+            async fn v0_9_0() -> anyhow::Result<()> {
+                super::$name("5eaf240-moved.tar.xz").await
+            }
+
+            #[tokio::test]
+            async fn v0_10_0() -> anyhow::Result<()> {
+                super::$name("b6a8f96-moved.tar.xz").await
+            }
+        }
+    )*};
+}
+
+for_both_releases! {
+    it_keeps_its_statuses_its_feed_and_its_old_addresses,
+    it_pays_no_old_id_again_once_its_cache_or_its_journal_is_lost,
+    its_feed_begins_at_feed_from_and_no_journal_is_made_while_its_first_key_can_spend,
+    one_whose_move_has_not_finished_is_left_as_it_is,
 }

@@ -1,4 +1,4 @@
-//! Journals that were begun with the ids of an earlier head, as releases up to 0.9.0 made them.
+//! Journals that were begun with the ids of an earlier head, as releases up to 0.10.0 made them.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -37,11 +37,11 @@ const BATCH: u8 = b'w';
 const IS_PAID: u8 = b'p';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
-/// Only a command's cache has this row, those of [`IS_PAID`], and the rows below. Before 0.10.0 it was `n`.
+/// Only a command's cache has this row, those of [`IS_PAID`], and the rows below. Before 0.11.0 it was `n`.
 const COMMAND_KEY: &[u8] = b"n2";
 /// Rows that find a payment's transfer by its output, or the id of a transfer that is hearsay.
 const OUTPUT: u8 = b'o';
-/// Rows in which commands before 0.10.0 kept parts of the sum. They are not in it themselves.
+/// Rows in which commands before 0.11.0 kept parts of the sum. They are not in it themselves.
 const SUMS: u8 = b'b';
 
 const ROWS_AT_ONCE: usize = 10_000;

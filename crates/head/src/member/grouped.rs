@@ -66,7 +66,7 @@ pub enum GroupNews {
     MateHasTurn(bool),
     /// What a mate sees that gets through to the ledger but cannot lead. It would send the close.
     MatesTip(Option<Tip>),
-    /// The nodes that release 0.9.0 has started, as far as this one knows. Tell it ahead of an order.
+    /// The nodes that a release before 0.11.0 has started, as far as this one knows. Tell it ahead of an order.
     PredateStays(Vec<String>),
 }
 
@@ -117,7 +117,7 @@ pub struct Outlook<'a> {
     /// Until the present stall has lasted as long as the manifest allows.
     pub stall_blocks_left: Option<u64>,
     pub close_hold: Option<CloseHold>,
-    /// Release 0.9.0 has started this node.
+    /// A release before 0.11.0 has started this node.
     pub predates_stays: bool,
 }
 

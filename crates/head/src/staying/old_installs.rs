@@ -1,4 +1,4 @@
-//! Which of a firm's processes release 0.9.0 has started.
+//! Which of a firm's processes a release before 0.11.0 has started.
 //!
 //! That release guards if a staged program fails, but cannot after a stay. So such a node logs no
 //! stay, and such a watchtower vouches for nothing after one. That is safe, and would stall the head,
@@ -38,7 +38,8 @@ impl OldInstalls {
         }
         let all = all.join(", then ");
         Err(format!(
-            "release 0.9.0 cannot guard after a stay, and has started some of this firm's processes. \
+            "a release before 0.11.0 cannot guard after a stay, and has started some of this \
+             firm's processes. \
              Put the new release in place of the installed program, and restart {all}. Then order again"
         ))
     }

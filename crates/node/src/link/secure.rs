@@ -18,7 +18,7 @@ use super::release_call::{self, ReleaseCall};
 
 pub const MAGIC: &[u8; 14] = b"headwater-link";
 /// Covers the handshakes, and every message to a peer or inside a group.
-pub const LINK_VERSION: u16 = 7;
+pub const LINK_VERSION: u16 = 8;
 /// What opens each connection. A test alters these bytes in a copy of the program, to have a second
 /// build whose protocol differs.
 static OPENING: [u8; MAGIC.len() + 2] = {

@@ -10,7 +10,7 @@ pub struct Tower {
     guard: Guard,
     pub memory: Memory,
     pub is_down: bool,
-    /// Release 0.9.0 has started it.
+    /// A release before 0.11.0 has started it.
     pub predates_stays: bool,
 }
 

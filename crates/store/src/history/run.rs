@@ -4,7 +4,7 @@
 //! hold only the differences between postings. Memory has the summary and the top page.
 //!
 //! A [filter](super::filter)'s pages lie among the others, and its sections are listed between the
-//! last page and the summary. Releases up to 0.9.0 wrote neither, and pass over both.
+//! last page and the summary. Releases up to 0.10.0 wrote neither, and pass over both.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{hint::select_unpredictable, io, ops::Range, sync::Arc};

@@ -148,6 +148,20 @@ fn facts_after(records: &[Record]) -> (Summary, u64) {
 }
 
 #[test]
+fn what_release_0_10_logged_of_a_stay_is_read() {
+    const NEXT_LIFE: u8 = 29;
+    const STAYING: u8 = 31;
+    let life = life_after(&MANIFEST, Head::of_version_3().state.header());
+    let logged = encode(&(NEXT_LIFE, &life.editions, &life.first, true));
+    assert_eq!(decode::<Record>(&logged).unwrap(), Record::NextLife(life.into()));
+
+    let (no_order, is_cancelled, entries) = (None::<()>, true, vec![EntryId([7; 32])]);
+    let logged = encode(&(STAYING, encode(&(no_order, is_cancelled, &entries))));
+    let Record::Staying(read) = decode(&logged).unwrap() else { panic!("it is another record") };
+    assert_eq!((read.close, read.paid_out.unspent), (Some(StandingClose::Undated), entries));
+}
+
+#[test]
 fn a_close_ends_with_its_life_unless_the_operator_has_ordered_it_since() {
     let story = || {
         let old = |closes: bool| {

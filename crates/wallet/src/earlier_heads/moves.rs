@@ -1,4 +1,4 @@
-//! What the `wallet move` of release 0.9.0 has left to do. Only that release can finish it.
+//! What the `wallet move` of an earlier release has left to do. Only that release can finish it.
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,7 +31,7 @@ struct Debt {
 }
 
 impl Setup {
-    /// Call it before the journal is opened, after which 0.9.0 could not read that.
+    /// Call it before the journal is opened, after which that release could not read that.
     pub(crate) async fn require_finished_move(&self) -> Result<()> {
         let EarlierHeads { due, is_marked, .. } = EarlierHeads::read(&self.journal)?;
         if due.is_empty() {
@@ -56,7 +56,7 @@ impl Setup {
             ensure!(
                 has_moved,
                 "the `wallet move` that made this journal has not finished for {account}. The journal \
-                 is left as it is: run that command again with release 0.9.0, and then upgrade"
+                 is left as it is: run that command again with the release that began it, and then upgrade"
             );
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! For a new journal of accounts that a release up to 0.9.0 has brought over from an earlier head.
+//! For a new journal of accounts that a release up to 0.10.0 has brought over from an earlier head.
 //!
 //! A key that was replaced there could spend here until its owner replaced it again. Its holder could
 //! pay in and take back the same money again and again, and the feed would have each payment credited.

@@ -1,4 +1,4 @@
-//! The store in which releases before 0.10.0 kept their caches. It is only read.
+//! The store in which releases before 0.11.0 kept their caches. It is only read.
 
 use std::path::Path;
 use std::{fs, io};
@@ -10,7 +10,7 @@ use headwater_table::Table;
 use super::store::ROWS_FOLDER;
 use super::{OLD_TABLE, Store, move_folder};
 
-/// That of releases 0.8.0 and 0.9.0, whose rows are the same as now.
+/// That of releases 0.8.0 to 0.10.0, whose rows are the same as now.
 pub const TABLE: &str = "book";
 const DRAFT_FOLDER: &str = "new-rows";
 const TABLES_FOLDER: &str = "keyspaces";
@@ -45,7 +45,7 @@ impl Rows for OldStore {
     }
 }
 
-/// Copies the rows of a cache of 0.8.0 or 0.9.0 into a [`Store`] in the same folder, and then removes
+/// Copies the rows of a cache of 0.8.0 to 0.10.0 into a [`Store`] in the same folder, and then removes
 /// its old files. It can be interrupted. False if the cache is older still, and so is left as it is.
 pub fn carry_over(cache: &Path) -> io::Result<bool> {
     let old_files = files_in(cache)?;

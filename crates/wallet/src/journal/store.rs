@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 type Write = Arc<(Written, Durable)>;
 
-/// In the cache's folder. Releases before 0.10.0 have their [own files](super::old_store) there.
+/// In the cache's folder. Releases before 0.11.0 have their [own files](super::old_store) there.
 pub const ROWS_FOLDER: &str = "rows";
 
 /// A clone is the same store.

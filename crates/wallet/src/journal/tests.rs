@@ -189,7 +189,7 @@ fn a_journal_that_was_made_or_opened_here_is_refused_by_the_store_of_earlier_rel
     assert_eq!((tasks, damage), (vec![task("pending")], vec![]));
 }
 
-/// As releases 0.8.0 and 0.9.0 kept it, with the row that `is_lost` left out.
+/// As releases 0.8.0 to 0.10.0 kept it, with the row that `is_lost` left out.
 fn put_into_old_store(folder: &Path, is_lost: impl Fn(&[u8]) -> bool) {
     let (path, mut rows) = (folder.join(CACHE_FOLDER), std::collections::BTreeMap::new());
     let take =

@@ -33,7 +33,7 @@ async fn with_a_staged_tower() -> (Net, TempDir) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn an_order_names_a_watchtower_that_must_be_restarted() {
     let (net, bin) = with_a_staged_tower().await;
     assert_order_is_refused(&net, "and restart the watchtower.").await;
@@ -56,7 +56,7 @@ async fn an_order_names_a_watchtower_that_must_be_restarted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn a_watchtower_that_was_away_at_the_order_vouches_for_nothing_until_it_is_restarted() {
     let (net, bin) = with_a_staged_tower().await;
     let tower = &net.towers()[1];
@@ -98,7 +98,7 @@ async fn with_a_staged_mate() -> (Net, TempDir) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn an_order_names_a_mate_that_must_be_restarted() {
     let (net, _bin) = with_a_staged_mate().await;
     let mate = &nodes(&net)[3];
@@ -112,7 +112,7 @@ async fn an_order_names_a_mate_that_must_be_restarted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs a build of 0.9.0, which OLD_BINARY names"]
+#[ignore = "needs a build of 0.9.0 or 0.10.0, which OLD_BINARY names"]
 async fn a_mate_that_was_away_at_the_order_keeps_its_fall_back_and_asks_for_a_restart() {
     let (net, bin) = with_a_staged_mate().await;
     let mate = &nodes(&net)[3];
@@ -126,7 +126,7 @@ async fn a_mate_that_was_away_at_the_order_keeps_its_fall_back_and_asks_for_a_re
     net.send(0, 1, 1).await;
 
     mate.restart(|| damage_program(&mate.data()));
-    mate.until(|it| it.release.starts_with("0.9.0")).await;
+    mate.until(|it| it.release != headwater_node::release().to_string()).await;
 
     install(&bin, BINARY);
     mate.restart(|| ());

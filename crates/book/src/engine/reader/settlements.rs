@@ -4,7 +4,7 @@
 //! date instead. The next book pays only ids that were created after the payout was final, and the
 //! first fails those that surely were not.
 //!
-//! A book that a release up to 0.9.0 began in the next head pays all that came after the settling block.
+//! A book that a release up to 0.10.0 began in the next head pays all that came after the settling block.
 
 use std::io;
 
