@@ -50,7 +50,7 @@ impl Bounded for Round {
 impl Bounded for Record {
     fn is_in_bounds(&self) -> bool {
         match self {
-            Self::Best(it) | Self::Settled(it) => it.number().is_in_bounds(),
+            Self::Best(it) | Self::Settled(it) | Self::LeftOut(it) => it.number().is_in_bounds(),
             Self::Rebase(number) | Self::Publish(number) => number.is_in_bounds(),
             Self::Round(it) => it.is_in_bounds(),
             // Each node writes its own.

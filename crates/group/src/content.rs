@@ -284,11 +284,10 @@ impl Content {
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(amending.or(clears.then(Vec::new)).map(Record::Amending));
         records.extend((!mutant("image-without-the-stay")).then_some(Record::Staying(staying)));
-        records.extend(is_left_out.then_some(Record::LeftOut));
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
-        records
-            .extend(closers.map(Record::Closers).into_iter().chain(settled.map(Record::Settled)));
+        records.extend(closers.map(Record::Closers));
+        records.extend(settled.map(if is_left_out { Record::LeftOut } else { Record::Settled }));
         // The follower would refuse all for one damaged record. It keeps its own instead.
         records.retain(|it| matches!(it, Record::Round(_)) || it.is_in_bounds());
         Some(records)
@@ -336,11 +335,10 @@ impl Content {
                 new_if(all[..] != *facts.amending.as_deref().unwrap_or_default())
             }
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
-            Record::Settled(_) => new_if(facts.settled.is_none()),
+            Record::Settled(_) | Record::LeftOut(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),
             Record::Staying(staying) => new_if(*staying != facts.staying),
-            Record::LeftOut => new_if(!facts.is_left_out),
             _ => Admitted::New,
         };
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {

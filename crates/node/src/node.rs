@@ -21,7 +21,7 @@ use headwater_threads::blocking;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
-use tracing::info;
+use tracing::{error, info};
 
 use crate::amending::{Membership, Preparer};
 use crate::checks::Checks;
@@ -40,6 +40,7 @@ use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, saved_note, 
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
+const START_CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// Runs the member that the file at `path` configures, until the future that `stop` makes
 /// completes. `stop` is called inside the runtime, and its future is first polled once the
@@ -81,6 +82,26 @@ pub fn check_with_data(path: &Path) -> Result<()> {
     let kit = config.data.join(headwater_files::KIT_FILE);
     kit.try_exists()?.then(|| headwater_files::ExitKit::read(&kit)).transpose()?;
     storage::check(&config, manifest.head_id())
+}
+
+/// Until a stay has begun a new life, and the process could start again to enter it. One that stays
+/// behind only stalls the head, and guards. One that ends over a mistake in its files guards nothing.
+async fn run_until_next_life(driver: &mut Driver, path: &Path) -> Result<()> {
+    driver.run_until(Driver::must_start_again).await?;
+    let until_sound = async {
+        let mut said = String::new();
+        loop {
+            let path = path.to_owned();
+            let Err(why) = blocking(move || check_start(&path)).await else { return };
+            let why = format!("{why:#}");
+            if why != said {
+                error!("this node goes on in the new life once it could start again, but {why}");
+            }
+            said = why;
+            tokio::time::sleep(START_CHECK_GAP).await;
+        }
+    };
+    tokio::select! { ran = driver.run_until(|_| false) => ran, () = until_sound => Ok(()) }
 }
 
 fn ledger_client(config: &Config) -> Result<LedgerClient> {
@@ -345,8 +366,13 @@ async fn start(
         tuning: Tuning::default(),
         db,
         manifest: membership.manifest.subscribe(),
-        preparations: Preparer { path, membership, ledger: ledger.clone(), inputs: inputs.clone() }
-            .start(),
+        preparations: Preparer {
+            path: path.clone(),
+            membership,
+            ledger: ledger.clone(),
+            inputs: inputs.clone(),
+        }
+        .start(),
         ledger,
         shares_fuel_key,
         plain_cursors_until,
@@ -372,12 +398,13 @@ async fn start(
         let mut driver = Driver::new(core, log, input_queue, call_queue, outlets)?;
         let mut successor = None;
         let upgrade = async { successor = Some(upgrader.successor().await) };
-        driver
-            .run_while(async {
-                tokio::select! { _ = stop => {}, () = upgrade => {} }
-            })
-            .await?;
-        let successor = successor.or_else(|| driver.must_start_again().then(Image::own));
+        let mut starts_again = false;
+        tokio::select! {
+            _ = stop => {}
+            () = upgrade => {}
+            ran = run_until_next_life(&mut driver, &path) => starts_again = ran.map(|()| true)?,
+        }
+        let successor = successor.or_else(|| starts_again.then(Image::own));
 
         let successor = successor.map(|it| it.having_heard(driver.heard_stayers));
 

@@ -40,6 +40,11 @@ impl PaidOut {
 }
 
 impl State {
+    /// Why a stay bars this transfer for good, if it does. One of its inputs must be unspent.
+    pub fn barred_by_stay(&self, body: &BodyView) -> Option<Invalid> {
+        self.paid_out.check(body).err()
+    }
+
     /// Runs the next round, if it is one of those that follow from a stay that this state has
     /// [learnt](Self::learn) of. A state that has run a round which the stay undid derives none.
     pub fn derive(&mut self) -> Option<Round> {

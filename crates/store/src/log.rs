@@ -218,7 +218,7 @@ impl Log {
     /// After an error the record is not among the staged ones.
     fn stage(&mut self, record: &Record) -> io::Result<()> {
         let (kind, number) = self.classify(record)?;
-        if let Record::Settled(last) = record {
+        if let Record::Settled(last) | Record::LeftOut(last) = record {
             let _ = self.db.shared.last.set(last.clone());
         }
         let goes_back = matches!(kind, Kind::Rebase | Kind::Rewind)

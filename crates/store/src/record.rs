@@ -87,8 +87,9 @@ pub enum Record {
     Undo(u64),
     /// Replaces the last.
     Staying(Staying),
-    /// The `Settled` that follows is a stay without this member, so the head has not ended.
-    LeftOut,
+    /// In place of `Settled`, if a stay goes on without this member. As one record, damage cannot
+    /// leave only the half which says that the head has ended.
+    LeftOut(Arc<Certificate>),
 }
 
 /// An operator's order that the member start no close.
@@ -259,7 +260,7 @@ impl Summary {
             }
             Record::NextLife(life) => self.life = Some(life.clone()),
             Record::Staying(all) => self.staying.clone_from(all),
-            Record::LeftOut => self.is_left_out = true,
+            Record::LeftOut(last) => (self.settled, self.is_left_out) = (Some(last.clone()), true),
             Record::Word(time_ms) => self.word_ms = *time_ms,
             // A group's leader that has none clears its followers' with an empty one.
             Record::Amending(all) => self.amending = (!all.is_empty()).then(|| all.clone()),

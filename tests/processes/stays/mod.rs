@@ -49,6 +49,24 @@ async fn close_stale(net: &Net, life: LifeId) -> Result<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_file_has_a_mistake_runs_on_until_that_is_mended() -> Result<()> {
+    let net = Net::funded(spec(3)).await;
+    let (node, file) = (net.member(member(1)), net.folder(member(1)).join("node.toml"));
+    let (pid, sound) = (node.pid(), std::fs::read_to_string(&file)?);
+    net.member(member(LOST)).kill();
+    std::fs::write(&file, format!("mistake = 1\n{sound}"))?;
+    net.sign_stay(&[LOST]).await?;
+    net.land_stay().await?;
+    assert!(wait_for_log(node, "once it could start again").await.contains("mistake"));
+
+    std::fs::write(&file, sound)?;
+    net.wait_for_status(member(1), |it| it.life.is_some()).await;
+    net.send(0, 1, 1).await;
+    assert_eq!(node.pid(), pid);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_go_on_in_the_next_life_and_their_watchtowers_guard_it() -> Result<()> {
     let net = Net::funded(Spec { towers: true, ..spec(3) }).await;
     let last = net.send(0, LOST, 7).await;

@@ -207,6 +207,11 @@ impl Intake {
         }
         let excerpt =
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
+        // A stay has paid out some of an ended life's entries, and nothing would reject their spends.
+        let life_begins = self.identity.known.get().stays().next_back().map(|it| it.0.edition());
+        let excerpt = excerpt.filter(|it| {
+            Some(it.header().edition()) >= life_begins || mutant("admit-by-an-ended-life")
+        });
         let in_lane = self.outcomes.entered();
         let mut passed = Vec::with_capacity(candidates.len());
         let (mut candidates, mut places) = (candidates.into_iter(), 0..);

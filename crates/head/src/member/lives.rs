@@ -10,7 +10,7 @@ use headwater_format::{
 };
 use headwater_guard::Knowledge;
 use headwater_mutants::mutant;
-use headwater_store::{Payable, Record, StandingClose};
+use headwater_store::{Payable, StandingClose};
 
 use super::Member;
 use super::keeper::Keeper;
@@ -57,7 +57,6 @@ impl Member {
                 && !mutant("stay-closing-when-left-out")
         });
         if let Some(last) = last.filter(|_| ledger.final_certificate().is_none()).cloned() {
-            out.append(Record::LeftOut);
             out.exposure.is_left_out = true;
             ledger.on_settled(last.into(), out.now_us());
         }

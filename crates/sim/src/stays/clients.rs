@@ -157,6 +157,14 @@ impl Clients {
         Body::new(vec![coin.entry], vec![money.into()]).sign([&self.owners[coin.owner]])
     }
 
+    /// The same, of one owner's two coins. The second comes back as its second output.
+    #[cfg(test)]
+    pub fn payment_with_change(&self, coins: [Coin; 2], payee: usize) -> Transfer {
+        let outputs = [payee, coins[0].owner].map(|it| Entry::new(COIN, self.address(it)).into());
+        Body::new(coins.map(|it| it.entry).into(), outputs.into())
+            .sign([&self.owners[coins[0].owner]])
+    }
+
     fn is_paid_out(&self, coin: Coin, manifest: &Manifest) -> bool {
         let owner = self.owners[coin.owner].public();
         let mut since = manifest.stays().filter(|(_, it)| it.after.number >= coin.made_in);

@@ -2,6 +2,7 @@
 
 mod closes;
 mod old_installs;
+mod pending;
 mod restores;
 
 use headwater_format::{Answer, Certificate, Rejection, ViewQuery};
@@ -407,7 +408,7 @@ impl Story {
 
 #[test]
 fn a_firm_that_is_left_out_says_so_also_after_a_restart() {
-    needs("stay-closing-when-left-out", || {
+    let story = || {
         let mut story = opened(|_| {})?;
         story.leave_out()?;
         story.world.lose_power(LOST);
@@ -416,7 +417,9 @@ fn a_firm_that_is_left_out_says_so_also_after_a_restart() {
         assert_eq!((status.condition, status.exit_amount), (Condition::PaidOut, 2 * COIN));
         assert_eq!(status.stay.map(|it| it.signed_by), Some(STAYERS.into()));
         Ok(())
-    });
+    };
+    needs("stay-closing-when-left-out", story);
+    needs("log-a-stay-as-the-end", story);
 }
 
 #[test]
@@ -445,31 +448,6 @@ fn a_firm_that_is_left_out_rejects_nothing_that_a_stayer_can_save() {
         story.save_again()?;
         story.end()
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a left-out member gives no outcome after pending")]
-fn a_firm_that_is_left_out_ends_a_pending_transfer_of_money_that_was_paid_out() {
-    let story = || {
-        let mut story = opened(|_| {})?;
-        story.vanish(1);
-        let coin = story.coin_of(LOST);
-        let transfer = story.clients.payment(coin, 0);
-        let (id, transfers) =
-            (transfer.id(), vec![(clients::UNHEARD, headwater_format::encode(&transfer).into())]);
-        story.world.tell(LOST, Event::Submit { transfers, sender: Default::default() });
-        story.run_blocks(8)?;
-        assert_eq!(story.ask(LOST, Request::Lookup { id })?, Reply::Lookup(Answer::Pending));
-        story.away.clear();
-        story.vanish(LOST);
-        story.stay()?;
-        story.away.clear();
-        story.run_blocks(20)?;
-        assert_eq!(story.status(LOST)?.condition, Condition::PaidOut);
-        story.ask(LOST, Request::Lookup { id })
-    };
-    let is_final = matches!(story().expect("the story runs"), Reply::Lookup(it) if it.is_final());
-    assert!(is_final, "known issue: a left-out member gives no outcome after pending");
 }
 
 #[test]

@@ -186,7 +186,7 @@ impl Model {
             | Record::NextLife(_)
             | Record::Undo(_)
             | Record::Staying(_)
-            | Record::LeftOut
+            | Record::LeftOut(_)
             | Record::PendingAt { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());

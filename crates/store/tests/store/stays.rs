@@ -148,6 +148,14 @@ fn facts_after(records: &[Record]) -> (Summary, u64) {
 }
 
 #[test]
+fn no_part_of_what_a_left_out_member_logs_says_that_the_head_has_ended() {
+    let last = life_after(&MANIFEST, Head::of_version_3().state.header()).first;
+    let mut facts = Summary::default();
+    facts.apply(&Record::LeftOut(last.clone()));
+    assert_eq!((facts.settled, facts.is_left_out), (Some(last), true));
+}
+
+#[test]
 fn what_release_0_10_logged_of_a_stay_is_read() {
     const NEXT_LIFE: u8 = 29;
     const STAYING: u8 = 31;

@@ -112,18 +112,25 @@ impl Intake {
 }
 
 impl Logged {
-    /// Returns the watched ones.
+    /// Returns the watched ones that only history can end.
     fn look_at_makers(&mut self, evidence: Evidence) -> Vec<u64> {
         let state =
             evidence.state.filter(|_| evidence.is_state_current && !self.watched.is_empty());
         let Some(state) = state.map(|it| it.read()) else { return Vec::new() };
+        let mut barred = Vec::new();
         for number in &self.watched {
             let maker = self.transfers.get_mut(number).expect("it has not ended");
             let lacks =
                 maker.checked.transfer().is_none_or(|it| !state.has_unspent_input(&it.body));
             let since = maker.lacks_input_since.unwrap_or(state.header().number);
             maker.lacks_input_since = lacks.then_some(since);
+            // Members reject such a one with no round, so history would never have its end.
+            let unapplied = maker.checked.transfer().filter(|_| !lacks);
+            let reason = unapplied.and_then(|it| state.barred_by_stay(&it.body));
+            barred
+                .extend(reason.filter(|_| !mutant("watch-barred-makers")).map(|it| (*number, it)));
         }
+        barred.into_iter().for_each(|(number, why)| self.end(number, Answer::for_invalid(why)));
         self.watched.iter().copied().collect()
     }
 
