@@ -6,15 +6,18 @@
 |---|---|---|
 | All that call `lose_history`, and `upgrade::forged` | They emptied a disk, and counted on the member starting from a checkpoint. If its first link is replaced, it fetches the whole log instead, so no history was lost and the wait could not end. | The member keeps the certified checkpoint and nothing else, so it has no choice. |
 | The checker's runs | Every link passed through the loop that also makes and records the load. A starved loop silenced all links for longer than a lease. | Each proxy is a process. A stuck run now names that first, before what a short record seems to show. |
-| `a_nodes_files` | It spoilt the log's last file, which is nearly always a spare full of zeros. When it did hit the real log, it took `not_here_yet` for a wrong answer. | It passes over files of zeros, so it now tests the real log every time, and waits out that refusal. |
+| `a_nodes_files` | It spoilt the log's last file, which is nearly always a spare full of zeros. When it did hit the real log, it took `not_here_yet` for a wrong answer. | It spoils both the spare and the real log, and waits out that refusal. Every other answer meanwhile must be right. |
 | `the_page_and_the_metrics_name…` | On a busy machine the whole head is slow, and the page says that instead. | It sums up the real status with the slowness taken out. |
-| Amendments and ends with a group | An election voids an order, and the tests gave theirs once. | One helper gives it again after that answer, as the answer says to. A group's `unknown` is resent likewise. |
+| Amendments and ends with a group | An election voids an order, and the tests gave theirs once. | One helper gives it again after that answer, as the answer says to. A group's `unknown` is resent, if it came after that group's 2.5 s. |
 | `a_start_reads_only_the_journal…` | The search for damage sometimes ended before the status was compared. | It waits for the search, and expects its result. |
-| `old_connections` | They allow a lag of three blocks of a second, and a stop of the test itself counted. | They measure for how long any process stood still, and allow just that much more. On a quiet machine that is nothing. |
+| `old_connections` | They allow a lag of three blocks of a second, and a stop of the test itself counted. | A late trial does not count if a process stood still meanwhile. Each must still have a trial that is in time. |
 | `small_copies` | Every node copies and hashes the staged program, which had 334 MB, beside the simulator's sweeps. | The program has under half of that, and the simulator runs afterwards. **The test still goes by the clock, and still gives a late trial more time.** |
 | The pages' tests | They wait for the headline "Saving", which a busy machine rightly does not show. | They no longer run beside the Rust tests or the compiler. **They still need a machine that saves a round in 200 ms.** |
 
 A ninth cause was in a test of `wallet move`, which is gone. The hang of `it_contests_with_no_peer` has [its own entry](a-pause-that-never-ended.md).
+
+A model that wrote none of these changes read them. Our first versions of three were weaker than the old tests, and are mended above: `old_connections` added the standstill to its limit, so a guard that hung earned its own excuse; `a_nodes_files` dropped a wrong balance along with `not_here_yet`; and any `unknown` passed at a group.
+It also noted that a repeated order does not check that an election really took place, and that the page's test no longer shows that a disk of 40 ms is not called slow. Those stand.
 
 ## Reading a failure
 

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use headwater_devnet::{Plan, wait_for};
+use headwater_devnet::{PATIENCE, Plan, wait_for};
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, LedgerClient, Views};
 use headwater_tower::TowerClient;
 use tokio::time::{sleep, timeout};
@@ -25,13 +25,30 @@ const NEVER: Duration = Duration::from_secs(60);
 /// Between two answers of a process that the machine is not holding up.
 const USUAL_GAP: Duration = Duration::from_millis(200);
 
-/// `trial` gives how many blocks late the tip was seen. Meanwhile `ask_all` asks each process a
-/// question that needs no ledger. The time for which they or this one stood still is not the guard's.
+/// `trial` gives how many blocks late the tip was seen. A late one does not count if the machine held
+/// a process up meanwhile, so a guard that is always late, or always hangs, never passes.
 async fn assert_in_time(
     failure: Failure,
-    trial: impl Future<Output = Result<u64>>,
+    mut trial: impl AsyncFnMut() -> Result<u64>,
     ask_all: impl AsyncFn() -> Result<()>,
 ) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        let (lag, stood) = with_standstills(trial(), &ask_all).await?;
+        println!("{failure:?}: {lag} blocks late, and processes stood for {stood:?}");
+        if lag < 3 {
+            return Ok(());
+        }
+        ensure!(stood > USUAL_GAP, "{failure:?}: it was seen {lag} blocks late");
+    }
+    anyhow::bail!("{failure:?}: it was never seen in time")
+}
+
+/// Also gives for how long this process, or one that `ask_all` asks, did not answer.
+async fn with_standstills(
+    trial: impl Future<Output = Result<u64>>,
+    ask_all: impl AsyncFn() -> Result<()>,
+) -> Result<(u64, Duration)> {
     let (stood, last_answer) = (Cell::new(Duration::ZERO), Cell::new(Instant::now()));
     let note_gap = || {
         let gap = last_answer.replace(Instant::now()).elapsed();
@@ -46,10 +63,7 @@ async fn assert_in_time(
     };
     let lag = tokio::select! { lag = trial => lag?, failed = watch => return failed };
     note_gap();
-    let lost = (stood.get().as_millis() as u64).div_ceil(BLOCK_MS);
-    println!("{failure:?}: {lag} blocks late, and the machine took {lost}");
-    ensure!(lag < 3 + lost, "{failure:?}: it was seen too late");
-    Ok(())
+    Ok((lag, stood.get()))
 }
 
 #[tokio::test]
@@ -101,8 +115,8 @@ async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do
     };
     for failure in FAILURES {
         for _ in 0..TIMED_TRIALS {
-            all_see(net.ledger_client().info().await?.height + 1).await?;
-            let trial = async {
+            let trial = async || {
+                all_see(net.ledger_client().info().await?.height + 1).await?;
                 balancer.fail_open_connections(failure);
                 // A poll that is under way still brings the next block.
                 all_see(net.ledger_client().info().await?.height + 2).await
@@ -163,7 +177,7 @@ async fn a_poll_and_single_questions_find_the_one_sound_gateway_of_a_round_robin
     behind.next().await;
     for failure in [Failure::Errs, Failure::Hangs, Failure::Trickles] {
         for _ in 0..TIMED_TRIALS {
-            let trial = async {
+            let trial = async || {
                 let wanted = height().await? + 2;
                 balancer.fail_open_connections(failure);
                 tokio::select! {

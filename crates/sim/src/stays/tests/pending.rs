@@ -90,7 +90,8 @@ fn a_firm_that_is_left_out_ends_a_pending_transfer_of_money_that_was_paid_out() 
 #[test]
 #[should_panic(expected = "known issue: the spend of a refunded deposit stays pending")]
 fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
-    let story = || {
+    // None unless the lost firm falls silent just in the round that credits the deposit.
+    let story = |silent_after_us: u64| -> Verdict<Option<Answer>> {
         let mut story = opened(|_| {})?;
         let other = story.coin_of(0);
         let deposit = story.deposit(&[0], other.asset);
@@ -99,19 +100,22 @@ fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
             matches!(state, Some(DepositState::Absorbed { .. }))
         };
         story.run_until("the absorption", has_absorbed)?;
-        story.run_blocks(FINALITY_BLOCKS - 1)?;
+        story.run_us(silent_after_us)?;
         story.world.dumb.insert(LOST, false);
         story.run_blocks(4)?;
         let entry = EntryId::of_deposit(deposit, 0);
         let transfer = story.clients.payment(Coin { entry, ..other }, 1);
         story.send_once(0, &transfer)?;
-        assert_eq!(story.look_up(0, &transfer)?, Answer::Pending);
+        if !story.look_up(0, &transfer).is_ok_and(|it| it == Answer::Pending) {
+            return Ok(None);
+        }
         story.vanish(LOST);
         story.stay()?;
         story.save_again()?;
         story.run_blocks(20)?;
-        story.look_up(0, &transfer)
+        story.look_up(0, &transfer).map(Some)
     };
-    let answer = story().expect("the story runs");
+    let mut moments = (0..4 * FINALITY_BLOCKS).map(|it| it * BLOCK_US / 2);
+    let answer = moments.find_map(|it| story(it).expect("it runs")).expect("one is in that round");
     assert!(answer.is_final(), "known issue: the spend of a refunded deposit stays pending");
 }
