@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Has release 0.9.0 or 0.10.0 move two wallets into a second head, and packs all that it stored there.
+"""Has an earlier release move two wallets into a second head, and packs all that it stored there.
 
 tests/processes/upgrade/README.md describes the result."""
 
