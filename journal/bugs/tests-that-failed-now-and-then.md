@@ -14,6 +14,15 @@
 | `small_copies` | Every node copies and hashes the staged program, which had 334 MB, beside the simulator's sweeps. | The program has under half of that, and the simulator runs afterwards. **The test still goes by the clock, and still gives a late trial more time.** |
 | The pages' tests | They wait for the headline "Saving", which a busy machine rightly does not show. | They no longer run beside the Rust tests or the compiler. **They still need a machine that saves a round in 200 ms.** |
 
+A whole run at a load of 250 then showed four more:
+
+| Test | Cause | Fix |
+|---|---|---|
+| A watchtower that is started again in the same process | A read of the old one still held the folder's lock. | Stopping it waits for the locks. |
+| `rule_4_catches_double_spends…` | The audit shows three breaches of a rule, and the resends of a slow run took those places. | The doctored history drops that pair's answers. |
+| The driver's test of a stay | It took a transfer that no client had seen saved for one that was not saved. | It goes by the snapshots. |
+| The driver's runs on three hosts | They last 12 s by the clock, and all of the driver's tests began at once. | At most one for every four cores runs at a time. **They still fail on a machine that is too slow for their workloads.** |
+
 A ninth cause was in a test of `wallet move`, which is gone. The hang of `it_contests_with_no_peer` has [its own entry](a-pause-that-never-ended.md).
 
 A model that wrote none of these changes read them. Our first versions of three were weaker than the old tests, and are mended above: `old_connections` added the standstill to its limit, so a guard that hung earned its own excuse; `a_nodes_files` dropped a wrong balance along with `not_here_yet`; and any `unknown` passed at a group.

@@ -171,6 +171,8 @@ fn rule_4_catches_double_spends_and_false_rejections() {
     assert_breaks(4, "and its rival, 2 were saved", |head| {
         let step = head.plan.steps_of(Kind::Contested).next().unwrap();
         head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = 1);
+        // The audit shows only a rule's first breaches, and each resend of the loser would be one.
+        head.heard.retain(|it| !(step..=step + 1).contains(&(it.step as usize)));
     });
     assert_breaks(4, "it was saved", |head| {
         let step = saved(head, Kind::Payment) as u32;

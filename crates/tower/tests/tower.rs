@@ -117,6 +117,7 @@ impl Stage {
         let ca_file = tls.as_ref().map(|tls| &*tls.certificate);
         let client = TowerClient::new(&url, TOKEN, ca_file).unwrap();
         RunningTower {
+            data: self.folder.path().join("tower"),
             http: headwater_http::client_builder(&url, ca_file).unwrap().build().unwrap(),
             url,
             client,
@@ -127,6 +128,7 @@ impl Stage {
 }
 
 struct RunningTower {
+    data: std::path::PathBuf,
     url: String,
     http: reqwest::Client,
     client: TowerClient,
@@ -158,9 +160,14 @@ impl RunningTower {
         until(async || self.put(certificate).await.is_ok()).await;
     }
 
+    /// A process's end would free its locks. Here a read or write may hold them a little longer.
     async fn stop(self) {
         drop((self.http, self.client, self.stop));
         self.task.await.unwrap().unwrap();
+        for locked in [self.data.clone(), self.data.join("certificates")] {
+            let Ok(file) = std::fs::File::open(locked) else { continue };
+            until(async || file.try_lock().is_ok()).await;
+        }
     }
 }
 

@@ -39,13 +39,18 @@ fn rejections_go_by_whose_money_is_involved(history: &History) {
     const ORDERED_US: u64 = 6_000_000;
     let (plan, traces) = (&history.heads[0].plan, &history.heads[0].traces);
     let member = |coin: usize| plan.keys[plan.coins[coin].key as usize].member();
+    // The lost member may have died before it told a client of a transfer that was saved.
+    let is_applied = |step: usize| {
+        let head = &history.heads[0];
+        head.snapshots.iter().any(|it| it.ids.contains(&head.ids[step]))
+    };
     let unsaved = |pays_the_lost: bool, spends_its_money: bool| {
         let spends = |it: &u32| match member(*it as usize) {
             LOST => spends_its_money,
             payer => payer.is_some() && !spends_its_money,
         };
         let fits = |&step: &usize| {
-            !traces[step].is_saved()
+            !is_applied(step)
                 && plan.outputs(step).any(|it| member(it) == LOST) == pays_the_lost
                 && plan.inputs(step).iter().all(spends)
                 && plan.parents(step).all(|it| traces[it].saved_us < ORDERED_US)
