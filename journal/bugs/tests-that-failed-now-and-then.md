@@ -14,13 +14,15 @@
 | `small_copies` | Every node copies and hashes the staged program, which had 334 MB, beside the simulator's sweeps. | The program has under half of that, and the simulator runs afterwards. **The test still goes by the clock, and still gives a late trial more time.** |
 | The pages' tests | They wait for the headline "Saving", which a busy machine rightly does not show. | They no longer run beside the Rust tests or the compiler. **They still need a machine that saves a round in 200 ms.** |
 
-A whole run at a load of 250 then showed four more:
+Runs at a load of 250 to 300 then showed six more:
 
 | Test | Cause | Fix |
 |---|---|---|
 | A watchtower that is started again in the same process | A read of the old one still held the folder's lock. | Stopping it waits for the locks. |
 | `rule_4_catches_double_spends…` | The audit shows three breaches of a rule, and the resends of a slow run took those places. | The doctored history drops that pair's answers. |
 | The driver's test of a stay | It took a transfer that no client had seen saved for one that was not saved. | It goes by the snapshots. |
+| The libraries' tests of a stall | They sent a transfer right after SIGSTOP, and the member's other threads could still save it. | They wait until every thread has stopped. |
+| `a_running_wallet_renews…` | It wanted exactly two kept records, and once found three. We did not find out whose the third was. | It wants those of both accounts, and all that are kept must be renewed. |
 | The driver's runs on three hosts | They last 12 s by the clock, and all of the driver's tests began at once. | At most one for every four cores runs at a time. **They still fail on a machine that is too slow for their workloads.** |
 
 A ninth cause was in a test of `wallet move`, which is gone. The hang of `it_contests_with_no_peer` has [its own entry](a-pause-that-never-ended.md).

@@ -1,7 +1,9 @@
 """Against real members. HEADWATER_BIN names the binary."""
 
+import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -108,10 +110,23 @@ def test_two_like_payments_with_no_change_are_never_both_saved(clients, wallet, 
     assert sum(isinstance(clients[0].deliver(payment), Saved) for payment in payments) == 1
 
 
+def wait_until_stopped(pid):
+    """A process's threads go on until the one that takes the signal has had a turn."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        # A thread may just have ended.
+        with contextlib.suppress(OSError):
+            if all(") T " in it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/stat")):
+                return
+        time.sleep(0.005)
+    pytest.fail(f"process {pid} has not stopped")
+
+
 def test_a_stall_is_undecided_and_then_pays_once(members, clients, wallet, payee):
     transfer = wallet.prepare(Output(amount=9, address=payee))
     os.kill(members[2]["pid"], signal.SIGSTOP)
     try:
+        wait_until_stopped(members[2]["pid"])
         assert isinstance(clients[0].deliver(transfer, timeout_s=2), Undecided)
         assert clients[0].saved_balance(payee).amount == 0
     finally:

@@ -321,6 +321,10 @@ impl Remotes {
             );
             nodes.extend(more.context("`members`")?);
         }
+        // Another node can answer at once, and one that waited could be held up by a liar.
+        if nodes.len() > 1 {
+            nodes.iter_mut().for_each(|it| it.client = it.client.failing_at_rate_limits());
+        }
         let partner = file.partner.as_ref().map(|Endpoint { url, token_file, ca_file }| {
             let partner =
                 RemoteWallet::new(url, &folder.join(token_file), within(ca_file).as_deref());

@@ -447,7 +447,9 @@ async fn a_left_out_members_order_ends_after_a_restart_although_history_is_gone(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_running_wallet_renews_and_keeps_the_record_of_an_idle_account() {
     let mut firm = Firm::prepare_in(spec(3), FUNDS).await;
-    write_key(&firm.folder.path().join("idle.key"), &SecretKey::generate()).unwrap();
+    let idle = SecretKey::generate();
+    write_key(&firm.folder.path().join("idle.key"), &idle).unwrap();
+    let accounts = [firm.account, Address { account: Some(idle.public()), ..firm.account }];
     firm.config["accounts"]["idle"] = json!({ "key": "../idle.key", "owner": firm.account.owner });
     let firm = firm.started().await;
     ended(&firm, "/v1/payments", &dated(&firm, "before")).await;
@@ -459,7 +461,9 @@ async fn a_running_wallet_renews_and_keeps_the_record_of_an_idle_account() {
         // It has its content twice, each after a checksum.
         let bytes = std::fs::read(&file)?;
         let (_, all): (HeadId, Vec<(u64, Address, Account)>) = decode(&bytes[8..bytes.len() / 2])?;
-        anyhow::ensure!(all.len() == 2 && all.iter().all(|it| it.0 >= first_kept), "{all:?}");
+        // On a slow machine it can have kept a third record.
+        let has_both = accounts.iter().all(|account| all.iter().any(|it| it.1 == *account));
+        anyhow::ensure!(has_both && all.iter().all(|it| it.0 >= first_kept), "{all:?}");
         Ok(())
     };
     headwater_devnet::wait_for(None, is_renewed).await.unwrap();

@@ -90,7 +90,7 @@ fn a_firm_that_is_left_out_ends_a_pending_transfer_of_money_that_was_paid_out() 
 #[test]
 #[should_panic(expected = "known issue: the spend of a refunded deposit stays pending")]
 fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
-    // None unless the lost firm falls silent just in the round that credits the deposit.
+    // None if the lost firm falls silent before the round that credits the deposit.
     let story = |silent_after_us: u64| -> Verdict<Option<Answer>> {
         let mut story = opened(|_| {})?;
         let other = story.coin_of(0);
@@ -115,7 +115,9 @@ fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
         story.run_blocks(20)?;
         story.look_up(0, &transfer).map(Some)
     };
-    let mut moments = (0..4 * FINALITY_BLOCKS).map(|it| it * BLOCK_US / 2);
-    let answer = moments.find_map(|it| story(it).expect("it runs")).expect("one is in that round");
-    assert!(answer.is_final(), "known issue: the spend of a refunded deposit stays pending");
+    let moments = (0..4 * FINALITY_BLOCKS).map(|it| it * BLOCK_US / 2);
+    let answers = Vec::from_iter(moments.filter_map(|it| story(it).expect("it runs")));
+    println!("{answers:?}");
+    let have_ended = answers.iter().all(|it| it.is_final());
+    assert!(have_ended, "known issue: the spend of a refunded deposit stays pending");
 }
