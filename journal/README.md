@@ -957,5 +957,65 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A node that was left out called old news current](bugs/a-left-out-node-called-old-news-current.md)
 - [A look with no date was told a failure that was not kept](bugs/an-undated-look-kept-no-failure.md)
 - [A settlement made a command believe a book that it did not list](bugs/a-settled-head-lifted-a-bar.md)
-- [An id that was called `stopped` was paid](bugs/a-stop-that-no-link-shows.md), which is open
+- [An id that was called `stopped` was paid](bugs/a-stop-that-no-link-shows.md)
 - [A test's pause never ended](bugs/a-pause-that-never-ended.md)
+
+### Fixes for 0.11.0
+
+- [A book got a second date](bugs/a-book-got-a-second-date.md)
+- [A changed file paid an id again](bugs/a-changed-file-paid-an-id-again.md)
+- [A node that dripped its reply kept a call from the other nodes](bugs/a-dripping-node-held-a-call.md)
+- [The orders of a token that the wallet refused were paid](bugs/a-dropped-tokens-orders-were-paid.md)
+- [A failed id was pending in the next head](bugs/a-failed-id-was-pending-in-the-next-head.md)
+- [A final balance came from two lives](bugs/a-final-balance-from-two-lives.md)
+- [An id that a settlement had freed had two dates](bugs/a-freed-id-had-two-dates.md)
+- [A full wallet refused to take a token away](bugs/a-full-wallet-refused-a-revocation.md)
+- [A judge wanted an erased deposit refunded](bugs/a-judge-wanted-an-erased-deposit-refunded.md)
+- [A left-out firm with no node could make no journal](bugs/a-left-out-firm-could-make-no-journal.md)
+- [A liar's list stood for an honest node's](bugs/a-liars-list-stood-for-an-honest-nodes.md)
+- [A long list of entries was thrown away, again and again](bugs/a-long-listing-was-thrown-away.md)
+- [A round of over 2 s left a group with no leader for good](bugs/a-long-round-left-a-group-leaderless.md)
+- [A lying second opinion stopped a whole wallet](bugs/a-lying-second-opinion-stopped-a-wallet.md)
+- [After 89 amendments, commands could not read a manifest or an exit kit](bugs/a-manifest-outgrew-its-reply.md)
+- [A lying member hung a client, or filled its memory](bugs/a-member-hung-or-filled-a-client.md)
+- [A member that had to fetch one large round never caught up](bugs/a-packed-round-stopped-the-head.md)
+- [A part's name set the limit of its own reply](bugs/a-parts-name-set-the-limit-of-its-reply.md)
+- [A payee that had left proved too much](bugs/a-payee-that-left-proved-too-much.md)
+- [A statement's payout lacked the open offers](bugs/a-payout-without-its-open-offers.md)
+- [A rate limit held a wallet at one member](bugs/a-rate-limit-held-a-wallet-at-one-member.md)
+- [Resends of a rejected backlog were refused for ever](bugs/a-rejected-backlog-was-refused-for-ever.md)
+- [A `last_saved` balance showed money that the address never had](bugs/a-saved-balance-of-a-replaced-round.md)
+- [A stay ended a node whose files had a mistake](bugs/a-stay-ended-a-node-over-a-typo.md)
+- [A stray name in the object store replaced the true checkpoint](bugs/a-stray-checkpoint-replaced-the-true-one.md)
+- [A node adopted another bucket on the strength of its own upload](bugs/a-stray-upload-adopted-a-bucket.md)
+- [A leader that had just woken refused a plain close](bugs/a-woken-leader-refused-a-close.md)
+- [An account left its ids behind](bugs/an-account-left-its-ids-behind.md)
+- [An approval overtook itself](bugs/an-approval-overtook-itself.md)
+- [A left-out firm's archive paid the stayers out](bugs/an-archive-paid-the-stayers-out.md)
+- [A gift that a rollback erased cost `exit` its last fee](bugs/an-erased-gift-cost-exit-its-last-fee.md)
+- [`pay_all` raised `busy` for orders that it had paid](bugs/busy-for-orders-that-were-paid.md)
+- [Clients threw the same work away for ever](bugs/clients-threw-work-away.md)
+- [Clients trusted too little proof](bugs/clients-trusted-too-little-proof.md)
+- [Endings came before each other in a circle](bugs/endings-in-a-circle.md)
+- [`exit` spent its dispute fuel on refunds](bugs/exit-spent-its-dispute-fuel-on-refunds.md)
+- [`ledger pay` emptied a fuel key before the settlement was final](bugs/fuel-left-before-the-settlement-was-final.md)
+- [Half of what a left-out node logged said that the head had ended](bugs/half-a-record-said-that-the-head-had-ended.md)
+- [Half an emoji stopped `payAll` for good](bugs/half-an-emoji-stopped-a-payroll.md)
+- [Honest messages were refused, and nothing said so](bugs/honest-messages-were-refused.md)
+- [One offer and a rollback kept the ledger from starting](bugs/one-offer-kept-the-ledger-from-starting.md)
+- [One refused link jammed a wallet for good](bugs/one-refused-link-jammed-a-wallet.md)
+- [One refused object stopped a store's checks, uploads or restore](bugs/one-refused-object-stopped-the-rest.md)
+- [Orders came before the ledger's first word](bugs/orders-before-the-ledgers-first-word.md)
+- [Payrolls in a stall took 200 times their size](bugs/payrolls-in-a-stall-took-gigabytes.md)
+- [Transfers that stayed `pending` for ever after a stay](bugs/pending-for-ever-after-a-stay.md)
+- [One token's readers of a feed took gigabytes](bugs/readers-at-once-took-gigabytes.md)
+- [Former head keys forged receipts under the newest manifest](bugs/receipts-forged-by-former-keys.md)
+- [Resends timed out behind each other](bugs/resends-timed-out-behind-each-other.md)
+- [Tests that failed now and then](bugs/tests-that-failed-now-and-then.md)
+- [The last release could not stage this one, and one of its folders did not open](bugs/the-last-release-could-not-stage-this-one.md)
+- [The last release emptied a new journal](bugs/the-last-release-emptied-a-new-journal.md)
+- [The reserve ignored the ledger's least fee](bugs/the-reserve-ignored-the-least-fee.md)
+- [The usual start forgot what its folder knew](bugs/the-usual-start-forgot-what-the-folder-knew.md)
+- [Rust's WebSocket checked no heights](bugs/the-websocket-checked-no-heights.md)
+- [Those who stayed could burn a leaver's fuel](bugs/those-who-stayed-burnt-a-leavers-fuel.md)
+- [Two promises that a stay breaks](bugs/two-promises-that-a-stay-breaks.md)

@@ -6,11 +6,21 @@
 
 [The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix has found new bugs or another route, so expect more.
 
-**First comes the open wrong answer:** [an id that was called `stopped` can be paid](../bugs/a-stop-that-no-link-shows.md).
+The fixes for 0.11.0 had one round of model testers, who found 17 more bugs, half of them made by the fixes. Nobody has yet tried what was then changed: second opinions on long lists, the libraries' choice of node, `init --after-head`, `rekey --book`, guards' seats and refunds, payments' tags, and all fixes around a stay.
+
+| Left | Details |
+|---|---|
+| Tests that go by the clock | The driver's runs fail at a load of 250, `small_copies` tries again, and the pages' tests need a fast head. [The entry](../bugs/tests-that-failed-now-and-then.md) has the causes. |
+| Checks that became less strict | The wallets' simulator always accepts `Settled` for a command's undated id. `plain_payments.rs` lost its successful `send`. The heads' simulator drops undecodable messages when it invents extremes, and excuses nodes with `question_us`. |
+| Open bugs with no test | The README marks them. Most have a tester's script, which is not in the project. |
+| Fixes that are not confirmed at full size | A long round in a group of 16, and the largest round as history. Each passed its script once, for its author. |
+| Leads | `pledge` checks a key's reuse only at the tip. A payment with 128 payers scans 128 tags under the ledger's lock. Pauses in a stall may raise a group's patience to 64 s. A woken leader may refuse an order to stay at once. URLs with commas between them share one member's number, so a liar among them is not passed over. A firm that is lost just at an amendment's turn gets the wrong reason for the refused stay. |
+
+The counts below are from before those fixes. Since then 160,000 new seeds of the wallets have passed. Of 4,700 of the heads, one failed, and [that is fixed](../README.md#fixes-for-0110).
 
 | Simulator | New seeds | Aim | Failed |
 |---|---|---|---|
-| Wallets, on their last rules | 420,000 from 611000000 | 500,000 | 611101681 and 611401546, which are both known issues. The 330,000 before them found two wrong answers that are fixed. |
+| Wallets, on their last rules | 420,000 from 611000000 | 500,000 | 611101681 and 611401546, which are both fixed. The 330,000 before them found two wrong answers that are fixed. |
 | Heads | 27,200 with lone members from 910000, and 8,000 with groups from 1000910000 | 35,000 | None. Only the last 5,000 with groups had the last changes of speed. |
 | Stays, since the fix of their checkpoints | 3,000 from 90000, 4,000 from 100000, and 800 from 200000 | 10,000 | None. Only the 4,000 had the last code. `wallet move` was deleted before the stay had its count. |
 
@@ -46,7 +56,7 @@ A model tester has tried each of the first fixes. Nobody has tried what those te
 | Wallets | Ids with no status, at commands and pairs; a moved journal with an archive, a second owner or [a replaced key's spends](deleting-the-move.md#a-second-reader); the 410 for [an old order](../bugs/an-old-order-was-called-a-mistake.md), which only its finder has tried; `init --after-head` with no room for a record; a lasting pair of 0.9.0 and this release; lags across a take-over. |
 | Operators' orders | Slow disks, and `Headwater-Clock` behind a real balancer. |
 | The status | A leaving group, overload and limited tokens. In a slow head, `/readyz` now fails after 5 s of a stall, and not 1 s. A new leader shows "Saving" for 2 s there. |
-| The checker | It collapsed once more beside other tests, at a load of 160. Its own loop, which runs every proxy, recorded nothing for up to 4.7 s at a time, and all links and the ledger timed out together. So did a run of 12 members on 3 cores, at a load of 600, and its test in CI at 250. A run that is cut short like that can lack a deposit's number, and then reports false totals too. Two runs of [this release's record](the-record-of-0-10.md) collapsed too, and that entry lists what it did not check. Move the proxies out of its process. |
+| The checker | It collapsed once more beside other tests, at a load of 160. Its own loop, which runs every proxy, recorded nothing for up to 4.7 s at a time, and all links and the ledger timed out together. So did a run of 12 members on 3 cores, at a load of 600, and its test in CI at 250. A run that is cut short like that can lack a deposit's number, and then reports false totals too. Two runs of [this release's record](the-record-of-0-10.md) collapsed too, and that entry lists what it did not check. The proxies have since left its process. |
 | Packing | Damage and read errors in large packed rounds and in packed checkpoints, on real processes. |
 | The hand-over | A node that waits for its checkpoint, with a fault meanwhile. Packing under a memory limit, or during a take-back or a close. Watchtowers in a timed switch. Two departures with no restart between them. |
 | The last changes of speed | Packed rounds and checkpoints, segments with no zeros, and the wallet's queue had about 30 runs on the release build, with kills, pauses, power cuts on ext4, stays and a staged upgrade. Nothing was lost. None had over 7,000 transfers a second, so the rules for heavy rounds are untried under faults. One outside script counts two documented answers as faults: `head_settled` for an order from just after the settlement, and the rest of a whole batch that fails for another account's lack. |
@@ -98,7 +108,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Part | Lead |
 |---|---|
 | Load | One run of the main job had a p99 of 540 ms, and refused transfers. One run of the checker [collapsed](../bugs/the-checker-hung-after-a-failure.md) on an overloaded machine, perhaps as [scouts fed a slow gateway](../bugs/tries-fed-a-gateways-overload.md). |
-| Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. After `rekey --book --leave-ids`, the new wallet pays an old id again. |
+| Keys | With no coin from anyone, spam can delay a revocation. The libraries revoke nothing. |
 | Wallets | At a wallet that 0.9.0 has moved, a `GET` with a falsely old date may fix `head_settled` on a true payment. No test orders two changes of a token that overlap. |
 | Groups | A restarted node knows of no peer's proposal until the next round. |
 | Disks and threads | Read errors leave a `lease.kept-N` file in each block. A group that drops `keep_days` once split its history between two folders of its store. A restored leaver fills nothing in. |
