@@ -91,7 +91,7 @@ fn a_firm_that_is_left_out_ends_a_pending_transfer_of_money_that_was_paid_out() 
 #[should_panic(expected = "known issue: the spend of a refunded deposit stays pending")]
 fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
     // None if the lost firm falls silent before the round that credits the deposit.
-    let story = |silent_after_us: u64| -> Verdict<Option<Answer>> {
+    let story = |signed_rounds: u64| -> Verdict<Option<Answer>> {
         let mut story = opened(|_| {})?;
         let other = story.coin_of(0);
         let deposit = story.deposit(&[0], other.asset);
@@ -100,7 +100,16 @@ fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
             matches!(state, Some(DepositState::Absorbed { .. }))
         };
         story.run_until("the absorption", has_absorbed)?;
-        story.run_us(silent_after_us)?;
+        story.vanish(1);
+        story.run_blocks(FINALITY_BLOCKS + 2)?;
+        story.away.clear();
+        let before = story.highest().number();
+        for _ in 0..100_000 {
+            if story.highest().number() >= before + signed_rounds {
+                break;
+            }
+            story.run_us(BLOCK_US / 10_000)?;
+        }
         story.world.dumb.insert(LOST, false);
         story.run_blocks(4)?;
         let entry = EntryId::of_deposit(deposit, 0);
@@ -115,8 +124,7 @@ fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
         story.run_blocks(20)?;
         story.look_up(0, &transfer).map(Some)
     };
-    let moments = (0..4 * FINALITY_BLOCKS).map(|it| it * BLOCK_US / 2);
-    let answers = Vec::from_iter(moments.filter_map(|it| story(it).expect("it runs")));
+    let answers = Vec::from_iter((0..3).filter_map(|it| story(it).expect("it runs")));
     println!("{answers:?}");
     let have_ended = answers.iter().all(|it| it.is_final());
     assert!(have_ended, "known issue: the spend of a refunded deposit stays pending");
