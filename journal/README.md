@@ -1019,3 +1019,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Rust's WebSocket checked no heights](bugs/the-websocket-checked-no-heights.md)
 - [Those who stayed could burn a leaver's fuel](bugs/those-who-stayed-burnt-a-leavers-fuel.md)
 - [Two promises that a stay breaks](bugs/two-promises-that-a-stay-breaks.md)
+- [A coin at a tag's address paid an id again](bugs/a-coin-at-a-tags-address-paid-an-id-again.md)
+- [A dropped joiner's guards paid any fee](bugs/a-dropped-joiners-guards-paid-any-fee.md)
+- [A firm that returned made no reserve](bugs/a-firm-that-returned-made-no-reserve.md)
+- [Refunds to a stranger's account drained a node's fuel](bugs/refunds-to-a-strangers-account-drained-fuel.md)
