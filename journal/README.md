@@ -1023,3 +1023,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A dropped joiner's guards paid any fee](bugs/a-dropped-joiners-guards-paid-any-fee.md)
 - [A firm that returned made no reserve](bugs/a-firm-that-returned-made-no-reserve.md)
 - [Refunds to a stranger's account drained a node's fuel](bugs/refunds-to-a-strangers-account-drained-fuel.md)
+- [A book was taken for one that never had the account](bugs/a-book-was-taken-for-one-that-never-had-the-account.md)
+- [A member's word stood in for a book's date](bugs/a-members-word-stood-in-for-a-date.md)
+- [An init that failed early left no trace](bugs/an-init-that-failed-early-left-no-trace.md)
+- [An old head advised a new id for an order of the next one](bugs/an-old-head-advised-a-new-id-for-the-next-ones-order.md)

@@ -14,7 +14,8 @@ The fixes for 0.11.0 had one round of model testers, who found 17 more bugs, hal
 | Checks that became less strict | The wallets' simulator always accepts `Settled` for a command's undated id. `plain_payments.rs` lost its successful `send`. The heads' simulator drops undecodable messages when it invents extremes, and excuses nodes with `question_us`. |
 | Open bugs with no test | The README marks them. Most have a tester's script, which is not in the project. |
 | Fixes that are not confirmed at full size | A long round in a group of 16, and the largest round as history. Each passed its script once, for its author. |
-| Leads | `pledge` checks a key's reuse only at the tip. A payment with 128 payers scans 128 tags under the ledger's lock. Pauses in a stall may raise a group's patience to 64 s. A woken leader may refuse an order to stay at once. URLs with commas between them share one member's number, so a liar among them is not passed over. A firm that is lost just at an amendment's turn gets the wrong reason for the refused stay. |
+| Leads on paying twice | `sign` may not check a prepared deposit's tag against its id. A member's `pruned` makes plain `wallet init` take a book for begun, and `--after-head` skip its check for fresh accounts. |
+| Other leads | `pledge` checks a key's reuse only at the tip. A payment with 128 payers scans 128 tags under the ledger's lock. Pauses in a stall may raise a group's patience to 64 s. A woken leader may refuse an order to stay at once. URLs with commas between them share one member's number, so a liar among them is not passed over. A firm that is lost just at an amendment's turn gets the wrong reason for the refused stay. |
 
 The counts below are from before those fixes. Since then 160,000 new seeds of the wallets have passed. Of 4,700 of the heads, one failed, and [that is fixed](../README.md#fixes-for-0110).
 
