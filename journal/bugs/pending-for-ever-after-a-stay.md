@@ -10,4 +10,4 @@
 
 **A fix that we did not take.** Every missing input with no known maker could count as paid out, unless history has its spender. But a stay also undoes certified rounds, whose transfers nobody watches and their own members offer again. A child of one would be rejected, and could then be saved elsewhere. The member must instead log which deposits its pending transfers rest on, as it does makers.
 
-**Tests.** `crates/sim/src/stays/tests/pending.rs` has a story for each. The first two fail with the mutants `watch-barred-makers` and `admit-by-an-ended-life`, and the third is expected to fail.
+**Tests.** `crates/sim/src/stays/tests/pending.rs` has stories of the first two, which fail with the mutants `watch-barred-makers` and `admit-by-an-ended-life`. The third has no test: in four tries at a story, the lost firm fell silent either before the round that credits the deposit, or after that was signed. The tester hit it on real processes, with a slow disk.
