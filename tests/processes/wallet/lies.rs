@@ -293,6 +293,7 @@ async fn with_no_ledger_no_id_fails_on_a_members_word() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_one_members_close_an_id_fails_once_the_ledger_is_given() {
     let (firm, honest) = firm_with_liar().await;
+    let before = Time::now();
     let (net, manifest) = (&firm.net, &firm.net.plan().manifests[0]);
     net.client(member(1)).unwrap().close(manifest.head_id()).await.unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Closing).await;
@@ -300,7 +301,9 @@ async fn after_one_members_close_an_id_fails_once_the_ledger_is_given() {
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
     assert_refused(pay(&firm, &honest, "rent", ""), "--ledger");
     let ledger = format!("--ledger {}", net.plan().ledger_url());
-    assert_refused(pay(&firm, &honest, "rent", &ledger), "nothing was paid");
+    assert_refused(pay(&firm, &honest, "rent", &ledger), "the next one may pay it");
+    let dated = format!("{ledger} --created-at {before}");
+    assert_refused(pay(&firm, &honest, "rent", &dated), "nothing was paid");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
