@@ -87,3 +87,10 @@ So this release is within 1.1 to 1.5 times the bare program there, and neither s
 | Who was last | Two members in 86% of the rounds. Their hosts withheld 4.7 and 4.0 cores | Two whose hosts withheld 4.7 and 2.6 |
 
 A member whose host withheld nothing synced in 1.0 ms and ran a round in 1.3. The worst took 24 and 15.
+
+## Faults at the limits
+
+Those runs had no faults. Release 0.10.0 stood for over 3 s when a member was killed at the peak, for 5 s with 10 million entries, and for over 20 s after an empty disk. Its groups saved 95,000 a second.
+Three members on one machine cannot repeat that: they have no fifteen links to fetch from, no round trips, and no disk of their own.
+
+So: **how long does this release stand in those cases, in which phase, and what do lone members and groups save beside the bare program?** That again takes sixteen machines of 8 cores, and one more.
