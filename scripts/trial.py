@@ -30,7 +30,10 @@ FORM = (
     "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
     "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f}\n{machine}\n{stages}"
 )
-RECOVERY_FORM = "at {at_s} s: saving again in {saving_again_ms} ms, all saved in {all_saved_ms}"
+RECOVERY_FORM = (
+    "at {at_s} s: stopped for {stopped_ms:.0f} ms, "
+    "saving again in {saving_again_ms}, all saved in {all_saved_ms}"
+)
 
 
 def workload(
@@ -248,7 +251,7 @@ def main() -> None:
     with bench(args.binary, text, watch, *args.options) as (report, folder):
         print(summary(report, machine, args.form, args.series))
         for recovery in report["recoveries"]:
-            print(RECOVERY_FORM.format_map(recovery))
+            print(RECOVERY_FORM.format_map({"stopped_ms": math.nan} | recovery))
         if args.stages:
             print(stages(folder, start_us))
         if args.perf:

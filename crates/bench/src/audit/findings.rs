@@ -76,6 +76,9 @@ pub struct Recovery {
     pub late: u64,
     pub saving_again_ms: Option<f64>,
     pub all_saved_ms: f64,
+    /// The longest time in which nothing was saved. An open round may be saved well into a fault.
+    #[serde(default)]
+    pub stopped_ms: f64,
 }
 
 /// A histogram of microseconds, stored as values and their counts.
@@ -122,6 +125,7 @@ impl Findings {
         sum.saving_again_ms =
             sum.saving_again_ms.into_iter().chain(more.saving_again_ms).reduce(f64::max);
         sum.all_saved_ms = sum.all_saved_ms.max(more.all_saved_ms);
+        sum.stopped_ms = sum.stopped_ms.max(more.stopped_ms);
     }
 
     fn add_record(&mut self, more: HostRecord) {

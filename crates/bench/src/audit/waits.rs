@@ -156,6 +156,11 @@ fn recovery(case: Case, window: &Window, findings: &mut Findings) {
         }
     }
     let saves = head.traces.iter().map(|trace| trace.saved_us);
+    let meanwhile = |at_us: &u64| (window.span_us.start..=last_saved_us).contains(at_us);
+    let mut times_us = Vec::from_iter(saves.clone().filter(meanwhile));
+    times_us.sort_unstable();
+    let stopped_us = times_us.windows(2).map(|pair| pair[1] - pair[0]).max();
+    recovery.stopped_ms = stopped_us.unwrap_or(0) as f64 / 1e3;
     let first_saved_us = saves.filter(|at_us| (window.end_us..NEVER).contains(at_us)).min();
     let after_end_ms = |at_us: u64| (at_us - window.end_us) as f64 / 1e3;
     recovery.saving_again_ms = first_saved_us.map(after_end_ms);
