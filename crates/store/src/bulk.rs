@@ -5,20 +5,21 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use borsh::BorshDeserialize;
 use headwater_format::{Header, RoundInputs};
 use headwater_mutants::mutant;
 use parking_lot::Mutex;
 
+use crate::files::SegmentId;
 use crate::frame::{self, BLOCK_BYTES, HEADER_BYTES, Kind};
 use crate::index::{IndexFile, Key};
 use crate::spans::Span;
 use crate::{Aligned, Database, DiskFile, lean_round, misuse};
 
-/// It stays in a core's own cache while its rounds are decoded.
-const STRETCH_BYTES: u32 = 512 << 10;
+/// A start works some dozens of them ahead, which must be several of the heaviest rounds.
+const STRETCH_BYTES: u32 = 1 << 20;
 /// Records reach over the ends of their stretch, and build on earlier ones.
 const MARGIN_BYTES: u64 = 16 << 10;
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -27,8 +28,14 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 pub(crate) struct Window {
     file: Arc<dyn DiskFile>,
     size: u64,
-    /// Each with its offset.
-    runs: Mutex<Vec<(u64, Arc<Aligned>)>>,
+    runs: Mutex<Vec<Run>>,
+}
+
+/// With its offset.
+type Run = (u64, Arc<Aligned>);
+
+fn holds((start, run): &Run, bytes: &Range<u64>) -> bool {
+    *start <= bytes.start && bytes.end <= start + Aligned::as_ref(run).len() as u64
 }
 
 impl Window {
@@ -39,15 +46,23 @@ impl Window {
         Ok(window)
     }
 
+    fn has(&self, bytes: Range<u64>) -> bool {
+        self.runs.lock().iter().any(|run| holds(run, &bytes))
+    }
+
+    fn copy(&self, bytes: Range<u64>, onto: &mut Vec<u8>) -> io::Result<()> {
+        let (run, place) = self.run_with(bytes)?;
+        onto.extend_from_slice(&Aligned::as_ref(&run)[place]);
+        Ok(())
+    }
+
     /// Blocks that hold the `bytes`, and where among them those are.
     fn run_with(&self, bytes: Range<u64>) -> io::Result<(Arc<Aligned>, Range<usize>)> {
         if bytes.end > self.size {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let mut runs = self.runs.lock();
-        let holds = |(start, run): &(u64, Arc<Aligned>)| {
-            *start <= bytes.start && bytes.end <= start + Aligned::as_ref(run).len() as u64
-        };
+        let holds = |run: &Run| holds(run, &bytes);
         if !runs.iter().any(holds) {
             let start = bytes.start.saturating_sub(MARGIN_BYTES) / BLOCK * BLOCK;
             let end = self.size.min((bytes.end + MARGIN_BYTES).next_multiple_of(BLOCK));
@@ -90,11 +105,51 @@ impl DiskFile for Window {
 type Replayable = (Header, RoundInputs, Vec<u32>);
 
 /// The rounds whose records begin among some bytes of one segment.
-pub struct Stretch(Span);
+///
+/// A heavy round's record covers several stretches, and may borrow from one that covers those before.
+/// Each keeps its bytes for the others until it is dropped.
+pub struct Stretch {
+    id: SegmentId,
+    rounds: Range<u64>,
+    own: Arc<Part>,
+    /// Those of its span, in order.
+    all: Arc<[Weak<Part>]>,
+    /// Of the first of them.
+    start: u32,
+}
+
+/// A stretch's bytes, which the first thread that needs them reads.
+struct Part {
+    bytes: Range<u32>,
+    window: OnceLock<Option<Window>>,
+}
 
 impl Stretch {
     pub fn bytes(&self) -> usize {
-        self.0.bytes.len()
+        self.own.bytes.len()
+    }
+
+    fn all_of(id: SegmentId, rounds: Range<u64>, Range { start, end }: Range<u32>) -> Vec<Self> {
+        let part = |start: u32| {
+            Arc::new(Part { bytes: start..end.min(start + STRETCH_BYTES), window: OnceLock::new() })
+        };
+        let parts = Vec::from_iter((start..end).step_by(STRETCH_BYTES as usize).map(part));
+        let all: Arc<[_]> = parts.iter().map(Arc::downgrade).collect();
+        let stretch = |own| Self { id, rounds: rounds.clone(), own, start, all: all.clone() };
+        parts.into_iter().map(stretch).collect()
+    }
+
+    fn part_with(&self, offset: u64) -> Option<Arc<Part>> {
+        let place = offset.checked_sub(self.start.into())? / u64::from(STRETCH_BYTES);
+        let part = self.all.get(place as usize)?.upgrade();
+        part.filter(|it| offset < it.bytes.end.into() && !mutant("read-heavy-rounds-twice"))
+    }
+}
+
+impl Part {
+    fn window(&self, file: &Arc<dyn DiskFile>) -> io::Result<&Window> {
+        let read = || Window::on(file.clone(), self.bytes.start.into()..self.bytes.end.into()).ok();
+        self.window.get_or_init(read).as_ref().ok_or_else(|| io::ErrorKind::Other.into())
     }
 }
 
@@ -111,10 +166,7 @@ impl Database {
             }
             let start = self.indexed_offset(&span, first).unwrap_or(span.bytes.start);
             let end = self.indexed_offset(&span, rounds.end).unwrap_or(span.bytes.end);
-            stretches.extend((start..end).step_by(STRETCH_BYTES as usize).map(|start| {
-                let bytes = start..end.min(start + STRETCH_BYTES);
-                Stretch(Span { bytes, rounds: rounds.clone(), ..span.clone() })
-            }));
+            stretches.extend(Stretch::all_of(span.id, rounds, start..end));
         }
         stretches
     }
@@ -129,21 +181,38 @@ impl Database {
     }
 
     /// Rising, each with the positions that it skipped. It leaves out any that cannot be read.
-    pub fn rounds_in(&self, Stretch(span): &Stretch) -> Vec<Replayable> {
-        self.read_stretch(span).unwrap_or_default()
+    pub fn rounds_in(&self, stretch: &Stretch) -> Vec<Replayable> {
+        self.read_stretch(stretch).unwrap_or_default()
     }
 
-    fn read_stretch(&self, Span { id, bytes, rounds, .. }: &Span) -> io::Result<Vec<Replayable>> {
+    fn read_stretch(&self, stretch: &Stretch) -> io::Result<Vec<Replayable>> {
+        let (Stretch { id, rounds, own, .. }, bytes) = (stretch, &stretch.own.bytes);
         let file = self.shared.disk.open(&id.log_name())?;
         // The last frame may begin in the last byte.
         let end = file.size()?.min(u64::from(bytes.end) + HEADER_BYTES as u64 - 1);
         let with_headers = end.min(bytes.start.into())..end;
-        let window = Window::on(file, with_headers.clone())?;
+        let window = own.window(&file)?;
         let (run, place) = window.run_with(with_headers)?;
         let frames = frame::headers_in(&Aligned::as_ref(&run)[place], id.tag, bytes.start);
         let counts = |number| rounds.contains(&number) || mutant("read-replaced-rounds");
         let wanted = frames.filter(|it| it.kind == Kind::Round && counts(it.number));
-        let payloads = wanted.filter_map(|it| frame::read(&window, id.tag, it.offset).ok());
+        let read = |offset, length: usize| {
+            let (mut read, end) = (Vec::with_capacity(length), offset + length as u64);
+            if window.has(offset..end) {
+                window.copy(offset..end, &mut read)?;
+            }
+            while read.len() < length {
+                let start = offset + read.len() as u64;
+                match stretch.part_with(start) {
+                    Some(it) => {
+                        it.window(&file)?.copy(start..end.min(it.bytes.end.into()), &mut read)?
+                    }
+                    None => window.copy(start..end, &mut read)?,
+                }
+            }
+            Ok(read)
+        };
+        let payloads = wanted.filter_map(|it| frame::read_with(&read, id.tag, it.offset).ok());
         Ok(payloads.filter_map(|(_, payload)| without_results(&payload)).collect())
     }
 }

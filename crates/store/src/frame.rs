@@ -199,16 +199,25 @@ pub fn headers_in(bytes: &[u8], tag: u64, start: u32) -> impl Iterator<Item = Fr
 
 /// The frame at `offset`, and its payload.
 pub fn read(file: &dyn DiskFile, tag: u64, offset: u32) -> io::Result<(Frame, Vec<u8>)> {
+    read_with(&|offset, length| file.read_vec(offset, length), tag, offset)
+}
+
+/// The same, given a way to read so many of the segment's bytes from an offset.
+pub fn read_with(
+    read: &dyn Fn(u64, usize) -> io::Result<Vec<u8>>,
+    tag: u64,
+    offset: u32,
+) -> io::Result<(Frame, Vec<u8>)> {
     let bad = || damaged("a record fails its checksum");
-    let header = file.read_vec(offset.into(), HEADER_BYTES)?;
+    let header = read(offset.into(), HEADER_BYTES)?;
     let (frame, check) = parse_header(tag, offset, &header).ok_or_else(bad)?;
     let start = offset + HEADER_BYTES as u32;
-    let payload = file.read_vec(start.into(), (frame.end - start) as usize)?;
+    let payload = read(start.into(), (frame.end - start) as usize)?;
     if checksum(tag, 0, &payload) != check {
         return Err(bad());
     }
     let frame = frame.described_by(&payload);
-    let base = frame.base.map(|base| read(file, tag, base)).transpose()?;
+    let base = frame.base.map(|base| read_with(read, tag, base)).transpose()?;
     Ok((frame, frame.restore(payload.into(), base.as_ref().map_or(&[], |it| &it.1)).into_owned()))
 }
 

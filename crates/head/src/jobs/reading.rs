@@ -53,18 +53,23 @@ pub(super) fn recall<R>(
     let stretches = db.stretches(numbers.clone());
     let threads = threads_for(bytes_of(&stretches) >= MANY_LOG_BYTES);
     // Freeing a stretch's rounds is left to the threads that read, too.
-    let (used, mut in_use) = (Mutex::new(Vec::new()), None);
+    let (used, mut in_use) = (Mutex::new(Vec::new()), Vec::new());
     let read = |stretch| {
         let freed = std::mem::take(&mut *used.lock());
         drop(freed);
         let logged = |(header, inputs, skipped)| Logged { header, inputs, skipped };
-        Recalled::all(db.rounds_in(&stretch).into_iter().map(logged).collect())
+        (Recalled::all(db.rounds_in(&stretch).into_iter().map(logged).collect()), stretch)
     };
     map_in_order(threads, stretches.into_iter(), read, |read| {
-        let keep = |rounds: &Vec<Recalled>| {
-            used.lock().extend(std::mem::replace(&mut in_use, rounds.first().cloned()));
+        // The next round may borrow from any stretch since the last one's.
+        let keep = |(rounds, stretch): (Vec<Recalled>, Stretch)| {
+            if !rounds.is_empty() {
+                used.lock().append(&mut in_use);
+            }
+            in_use.push((rounds.first().cloned(), stretch));
+            rounds
         };
-        let mut read = read.inspect(keep).flatten().peekable();
+        let mut read = read.flat_map(keep).peekable();
         use_all(&mut numbers.map(|number| {
             let again = || {
                 let missing = || io::Error::other(format!("round {number} is not in the log"));

@@ -30,6 +30,7 @@ struct Medium {
     /// Files opened before a crash are dead after it.
     crashes: u64,
     writes: u64,
+    bytes_read: u64,
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
     unopenable: Option<(String, io::ErrorKind)>,
@@ -197,6 +198,7 @@ impl FakeDisk {
             unsynced_names: Vec::new(),
             crashes: 0,
             writes: 0,
+            bytes_read: 0,
             fail_from_write: None,
             fail_next_sync: false,
             unopenable: None,
@@ -344,6 +346,10 @@ impl FakeDisk {
         self.0.lock().writes
     }
 
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
+    }
+
     pub(super) fn sync_folder(&self, prefix: &str) -> io::Result<()> {
         let mut medium = self.0.lock();
         medium.count_write()?;
@@ -461,6 +467,7 @@ impl DiskFile for FakeFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.with(|medium| {
+            medium.bytes_read += buffer.len() as u64;
             match medium.are_reads_failing || medium.unreadable == Some(self.inode) {
                 true => Err(io::Error::from_raw_os_error(medium.read_error)),
                 false => medium.contents[&self.inode].read_at(offset, buffer),

@@ -7,7 +7,8 @@ use headwater_format::{
     Transfer, TransferId, Witness, encode,
 };
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
-use headwater_store::{Disk, FakeDisk, Record, StoreConfig, read_log_alone};
+use headwater_mutants::with_mutant;
+use headwater_store::{Chosen, Disk, FakeDisk, Record, StoreConfig, read_log_alone};
 
 use super::*;
 use crate::jobs::load::tests::parcel;
@@ -140,4 +141,35 @@ fn a_bad_byte_anywhere_in_the_checkpoint_gives_the_same_state_from_the_log() {
         assert_eq!(loaded.troubles.len(), 1);
         assert!(image_of(loaded.state) == folder.image);
     }
+}
+
+/// Each round covers three stretches, and every second one borrows them from its `Chosen` record.
+#[test]
+fn heavy_rounds_are_read_from_the_disk_once() {
+    const HEAVY_ROUNDS: u64 = 8;
+    let (head, disk) = (TestHead::new(LEDGER_ID, 0, 2, testkit::terms()), FakeDisk::new(0));
+    let (mut log, db, _) =
+        headwater_store::open(Arc::new(disk.clone()), head.id, StoreConfig::default()).unwrap();
+    let (mut state, junk) = (State::new(&head.manifest, 0), vec![1; 10_000]);
+    for number in 1..=HEAVY_ROUNDS {
+        let mut parcels = vec![parcel(&[&junk[..]; 300]), parcel(&[])];
+        parcels.iter_mut().for_each(|it| it.seal.round = number);
+        let (events, forged) = Default::default();
+        let round = state.replay(RoundInputs { number, parcels: parcels.clone(), events, forged });
+        let chosen = Chosen { previous: round.header.previous, parcels, events: Vec::new() };
+        log.append((number % 2 == 0).then(|| Record::Chosen(chosen.into())).as_slice()).unwrap();
+        log.append(&[Record::Round(round.into())]).unwrap();
+    }
+    let (numbers, before) = (1..HEAVY_ROUNDS + 1, disk.bytes_read());
+    let stretches = db.stretches(numbers.clone());
+    let times_read = |before| (disk.bytes_read() - before) as f64 / bytes_of(&stretches) as f64;
+    let read =
+        recall(&db, numbers.clone(), |all| Vec::from_iter(all.map(|it| it.unwrap().number())));
+    assert_eq!(read, Vec::from_iter(numbers));
+    assert!(times_read(before) < 1.1, "{}", times_read(before));
+
+    // A mutant holds only on this thread.
+    let before = disk.bytes_read();
+    with_mutant("read-heavy-rounds-twice", || stretches.iter().for_each(|it| _ = db.rounds_in(it)));
+    assert!(times_read(before) > 1.8);
 }
