@@ -2,6 +2,7 @@
 
 mod small_copies;
 mod stays;
+mod unread;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -94,9 +95,10 @@ fn the_report_has_each_members_stages_and_a_history_of_version_1_keeps_their_mea
 
     let (folder, mut old, mut bytes) = (tempfile::tempdir().unwrap(), history.clone(), Vec::new());
     old.host.unnamed_stages = old.host.node_stages.drain(..).flat_map(|it| it.1).collect();
+    (old.host.unread, old.host.strikes) = Default::default();
     write_history(&mut bytes, &old).unwrap();
     let magic = b"headwater history 1\n";
-    let bytes = [magic, &bytes[magic.len()..bytes.len() - 4]].concat();
+    let bytes = [magic, &bytes[magic.len()..bytes.len() - 12]].concat();
     std::fs::write(folder.path().join("h"), bytes).unwrap();
     let of_old = self::report(start(folder.path(), &["audit", "h"]));
     assert_eq!(of_old["stages_ms"], report["stages_ms"]);

@@ -10,10 +10,11 @@ use headwater_files::first_bytes;
 use crate::audit::{Findings, audit};
 use crate::history::History;
 
-const HISTORY_MAGIC: &[u8] = b"headwater history 2\n";
-/// Such a file ends before the last field, which is a list.
-const VERSION_1_MAGIC: &[u8] = b"headwater history 1\n";
-const EMPTY_LIST: &[u8] = &[0; 4];
+const HISTORY_MAGIC: &[u8] = b"headwater history 3\n";
+/// An older file ends before so many of the last fields, which are lists.
+const VERSIONS: [(&[u8], usize); 3] =
+    [(HISTORY_MAGIC, 0), (b"headwater history 2\n", 2), (b"headwater history 1\n", 3)];
+const EMPTY_LIST: [u8; 4] = [0; 4];
 
 pub fn write_history(file: impl Write, history: &History) -> Result<()> {
     let mut writer = BufWriter::new(file);
@@ -31,18 +32,18 @@ pub fn write_findings(file: impl Write, findings: &Findings) -> Result<()> {
 /// Whether one of the two functions above wrote this file.
 pub fn is_output(file: File) -> bool {
     let start = first_bytes(file);
-    [HISTORY_MAGIC, VERSION_1_MAGIC, br#"{"run":{"#].iter().any(|it| start.starts_with(it))
+    VERSIONS.iter().any(|it| start.starts_with(it.0)) || start.starts_with(br#"{"run":{"#)
 }
 
 pub fn read_history(path: &Path) -> Result<Option<History>> {
     let mut reader = BufReader::new(File::open(path)?);
-    let lacking = match reader.fill_buf()?.get(..HISTORY_MAGIC.len()) {
-        Some(HISTORY_MAGIC) => &[],
-        Some(VERSION_1_MAGIC) => EMPTY_LIST,
-        _ => return Ok(None),
+    let start = reader.fill_buf()?;
+    let Some((magic, lacking)) = VERSIONS.into_iter().find(|it| start.starts_with(it.0)) else {
+        return Ok(None);
     };
-    reader.consume(HISTORY_MAGIC.len());
-    let mut reader = reader.chain(lacking);
+    reader.consume(magic.len());
+    let lacking = EMPTY_LIST.repeat(lacking);
+    let mut reader = reader.chain(&lacking[..]);
     Ok(Some(borsh::from_reader(&mut reader).context("the history is damaged or cut short")?))
 }
 

@@ -57,6 +57,24 @@ pub struct HostRecord {
     /// By the node's name, in the last phase.
     #[serde(default)]
     pub node_stages: Vec<(String, Vec<StageTime>)>,
+    /// By head: what the driver could not read at the end, and why.
+    #[serde(default)]
+    pub unread: Vec<(usize, Unread, String)>,
+    /// When this host made a fault, with that one's place in the workload's list.
+    #[serde(default)]
+    pub strikes: Vec<(usize, u64)>,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub enum Unread {
+    /// Any after the last that the history has.
+    Snapshots,
+    Pages,
+    BestCertificate {
+        member: usize,
+    },
 }
 
 /// A stage of a round: its name, the rounds that passed it, and their time in microseconds.

@@ -75,19 +75,24 @@ pub struct RecoveryReport {
 pub struct FaultReport {
     pub kind: FaultKind,
     pub at_s: f64,
+    /// When it really struck its last victim. None if it struck none, or if clients or proxies make it.
+    pub struck_s: Option<f64>,
     pub longest_wait_ms: f64,
     pub refused: u64,
 }
 
 impl FaultReport {
-    fn new(fault: &Fault, seconds: &[Second], orders_ms: &[f64]) -> Self {
-        let span = fault.at_s.floor() - 1.0..fault.at_s + fault.for_s + AFTERMATH_S;
+    fn new(fault: &Fault, struck_us: Option<u64>, seconds: &[Second], orders_ms: &[f64]) -> Self {
+        let struck_s = struck_us.map(|at_us| (at_us / 1000) as f64 / 1e3);
+        let end_s = struck_s.unwrap_or_default().max(fault.at_s + fault.for_s);
+        let span = fault.at_s.floor() - 1.0..end_s + AFTERMATH_S;
         let seconds = (0..).zip(seconds).filter(|(at_s, _)| span.contains(&f64::from(*at_s)));
         let orders = (0..).zip(orders_ms).filter(|(at_s, _)| span.contains(&f64::from(*at_s)));
         let waits_ms = seconds.clone().map(|it| it.1.max_ms).chain(orders.map(|it| *it.1));
         Self {
             kind: fault.kind,
             at_s: fault.at_s,
+            struck_s,
             longest_wait_ms: waits_ms.fold(0.0, f64::max),
             refused: seconds.map(|(_, second)| second.refused).sum(),
         }
@@ -151,7 +156,10 @@ impl Report {
         let busiest_upload = record.upload_bytes.iter().filter_map(upload).reduce(f64::max);
         let wallets = heads.iter().find_map(|it| it.wallets.as_ref());
         let orders_ms = wallets.map_or(&[][..], |it| &it.longest_waits_ms);
-        let fault = |it| FaultReport::new(it, &all.seconds, orders_ms);
+        let fault = |(index, fault)| {
+            let struck_us = record.strikes.iter().filter(|it| it.0 == index).map(|it| it.1).max();
+            FaultReport::new(fault, struck_us, &all.seconds, orders_ms)
+        };
         let named_stages = record.node_stages.iter().flat_map(|it| &it.1);
         let stages_ms = stage_means(named_stages.chain(&record.unnamed_stages));
         let member_stages_ms =
@@ -182,7 +190,7 @@ impl Report {
             stages_ms,
             member_stages_ms: member_stages_ms.filter(|it| !it.1.is_empty()).collect(),
             recoveries: recoveries.collect(),
-            faults: workload.faults.iter().map(fault).collect(),
+            faults: workload.faults.iter().enumerate().map(fault).collect(),
             heads,
             seconds: all.seconds,
             usage: record.usage,
@@ -206,12 +214,13 @@ impl Report {
         }
         writeln!(f)?;
         self.heads.iter().flat_map(|it| &it.wallets).try_for_each(|it| write!(f, "{it}"))?;
-        for FaultReport { kind, at_s, longest_wait_ms, refused } in
+        for FaultReport { kind, at_s, struck_s, longest_wait_ms, refused } in
             self.faults.iter().take(LINES_PER_LIST)
         {
+            let struck = struck_s.map(|it| format!(", struck at {it:.1}")).unwrap_or_default();
             writeln!(
                 f,
-                "{kind} at {at_s} s: longest wait {longest_wait_ms:.0} ms, {refused} refused"
+                "{kind} at {at_s} s{struck}: longest wait {longest_wait_ms:.0} ms, {refused} refused"
             )?;
         }
         for RecoveryReport { kinds, at_s, recovery } in &self.recoveries {

@@ -15,14 +15,16 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     saved(case, model, breaches, findings);
     rejected(case, model, breaches);
     rivals(case, model, breaches);
-    owed(case, breaches);
+    owed(case, breaches, findings);
     expected(case, findings);
 }
 
 fn saved(case: Case, model: &Model, breaches: &mut Breaches, findings: &mut Findings) {
     let (fetched, all_gone) = (case.head.snapshots.len() as u64, case.survivors().is_empty());
     let mut unchecked = 0;
-    for (step, member, snapshot) in case.head.saved_answers() {
+    let is_cut_short = case.lacks_snapshots();
+    let is_readable = |it: &(_, _, u64)| it.2 <= fetched || !is_cut_short;
+    for (step, member, snapshot) in case.head.saved_answers().filter(is_readable) {
         if snapshot > fetched && all_gone {
             unchecked += 1;
         } else if snapshot == 0 || model.applied_in[step] != snapshot {
@@ -43,10 +45,16 @@ fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
         matches!(it.verdict, Verdict::PayeeLeft | Verdict::OwnerLeft | Verdict::InputNeverMade)
     };
     let barred: HashSet<_> = head.heard.iter().filter(is_barred).map(|it| it.step).collect();
+    let is_cut_short = case.lacks_snapshots();
     for heard in &head.heard {
         let step = heard.step as usize;
         let kind = head.plan.steps[step].kind;
         let has_cause = match (heard.verdict, kind) {
+            (Verdict::Spent, Kind::Contested | Kind::Rival) | (Verdict::OwnerLeft, _)
+                if is_cut_short =>
+            {
+                true
+            }
             (Verdict::Spent, Kind::Contested) => took_effect(step + 1),
             (Verdict::Spent, Kind::Rival) => took_effect(step - 1),
             (Verdict::Spent | Verdict::Faulty, _) => kind.is_bad(),
@@ -78,7 +86,7 @@ fn rivals(case: Case, model: &Model, breaches: &mut Breaches) {
         let is_barred = |it| payee_left_us(case, it).min(owner_left_us(case, model, it)) != NEVER;
         let is_due =
             || head.plan.steps[step].due_us < until_us && !(step..=step + 1).all(is_barred);
-        if winners == 2 || winners == 0 && were_sent && is_due() {
+        if winners == 2 || winners == 0 && were_sent && is_due() && case.silent_member().is_none() {
             let name = case.name(step);
             breaches.add(4, format_args!("of {name} and its rival, {winners} were saved"));
         }
@@ -86,7 +94,7 @@ fn rivals(case: Case, model: &Model, breaches: &mut Breaches) {
 }
 
 /// Rule 5. A member has taken a transfer once it answers `pending`.
-fn owed(case: Case, breaches: &mut Breaches) {
+fn owed(case: Case, breaches: &mut Breaches, findings: &mut Findings) {
     let mut owed = BTreeMap::new();
     for heard in &case.head.heard {
         let debt = (heard.step as usize, heard.member);
@@ -98,13 +106,21 @@ fn owed(case: Case, breaches: &mut Breaches) {
             _ => _ = owed.remove(&debt),
         }
     }
-    let survivors = case.survivors();
+    let (survivors, silent, mut held_up) = (case.survivors(), case.silent_member(), 0);
     for ((step, member), last) in owed {
         let trace = &case.head.traces[step];
         if survivors.contains(&member.into()) && !(trace.is_saved() && trace.saved_by == member) {
+            if silent.is_some() && last.is_empty() {
+                held_up += 1;
+                continue;
+            }
             let name = case.name(step);
             breaches.add(5, format_args!("member {member} took {name}, and gave no outcome{last}"));
         }
+    }
+    if let Some(member) = silent.filter(|_| held_up > 0) {
+        let why = format!("member {member} was silent at the end");
+        findings.leave_unchecked(format_args!("{held_up} pending transfers' outcomes"), &why);
     }
 }
 

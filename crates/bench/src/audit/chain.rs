@@ -3,13 +3,13 @@
 use headwater_format::{Hash, Header, invalid_claims, merkle};
 use rayon::prelude::*;
 
-use super::{Breaches, Case};
-use crate::history::Snapshot;
+use super::{Breaches, Case, Findings};
+use crate::history::{Snapshot, Unread};
 
 /// Certificates whose signatures are checked in one batch.
 const BATCH_SNAPSHOTS: usize = 64;
 
-pub(super) fn check(case: Case, breaches: &mut Breaches) {
+pub(super) fn check(case: Case, breaches: &mut Breaches, findings: &mut Findings) {
     let head = case.head;
     let batches = head.snapshots.par_chunks(BATCH_SNAPSHOTS);
     for flaw in batches.flat_map_iter(|batch| flaws(case, batch)).collect::<Vec<_>>() {
@@ -33,7 +33,7 @@ pub(super) fn check(case: Case, breaches: &mut Breaches) {
         breaches.add(2, format_args!("the ledger has another snapshot {}", on_ledger.number()));
     }
     reads(case, breaches);
-    nothing_lost(case, breaches);
+    nothing_lost(case, breaches, findings);
 }
 
 fn flaws(case: Case, batch: &[Snapshot]) -> Vec<String> {
@@ -48,7 +48,8 @@ fn flaws(case: Case, batch: &[Snapshot]) -> Vec<String> {
         }
         // A later certificate vouches for the headers that lead to it.
         let mut later = case.head.snapshots.iter().skip(number as usize);
-        let is_vouched = later.any(|later| !later.certificate.signatures.is_empty());
+        let is_vouched =
+            later.any(|later| !later.certificate.signatures.is_empty()) || case.lacks_snapshots();
         match certificate.claims(head_id, manifest) {
             Ok(more) => claims.extend(more),
             Err(_) if certificate.signatures.is_empty() && is_vouched => {}
@@ -81,7 +82,7 @@ fn reads(case: Case, breaches: &mut Breaches) {
 }
 
 /// The newest snapshot that anyone was told of must be the head's at the end.
-fn nothing_lost(case: Case, breaches: &mut Breaches) {
+fn nothing_lost(case: Case, breaches: &mut Breaches, findings: &mut Findings) {
     let head = case.head;
     let answered = head.saved_answers().map(|(_, _, snapshot)| snapshot);
     let read = head.probes.iter().flat_map(|probe| probe.read).map(|read| read.snapshot);
@@ -96,7 +97,12 @@ fn nothing_lost(case: Case, breaches: &mut Breaches) {
     for member in case.survivors() {
         let last = head.sightings.iter().rfind(|seen| seen.member == member);
         let number = last.map_or(0, |seen| seen.number);
-        if number < told {
+        if number >= told {
+            continue;
+        }
+        if let Some(why) = case.why_unread(Unread::BestCertificate { member }) {
+            findings.leave_unchecked(format_args!("where member {member} ends"), why);
+        } else {
             breaches.add(1, format_args!("member {member} ends at {number}, and {told} was saved"));
         }
     }

@@ -92,6 +92,10 @@ impl Findings {
         Self { run, violations, missed, heads, phases, seconds, recoveries, record }
     }
 
+    pub(super) fn leave_unchecked(&mut self, what: impl std::fmt::Display, why: &str) {
+        self.missed.push(format!("not checked: {what}: {why}"));
+    }
+
     pub fn absorb(&mut self, other: Self) {
         self.violations.extend(other.violations);
         self.missed.extend(other.missed);
@@ -137,6 +141,7 @@ impl Findings {
         sum.upload_bytes.extend(more.upload_bytes);
         sum.unnamed_stages.extend(more.unnamed_stages);
         sum.node_stages.extend(more.node_stages);
+        sum.strikes.extend(more.strikes);
         sum.driver_cpu_us += more.driver_cpu_us;
         sum.peak_member_rss_mib = sum.peak_member_rss_mib.max(more.peak_member_rss_mib);
         sum.slowest_block_ms = sum.slowest_block_ms.max(more.slowest_block_ms);

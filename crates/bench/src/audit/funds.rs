@@ -7,7 +7,7 @@ use headwater_format::{Address, Asset, Entry, Phase, PublicKey};
 
 use super::model::Model;
 use super::{Breaches, Case, Findings};
-use crate::history::{Fate, PaidFor, Payout};
+use crate::history::{Fate, PaidFor, Payout, Unread};
 
 /// The payouts that no check has accounted for yet. A member has one in each asset.
 pub(super) struct Unexplained(HashMap<(PaidFor, Option<Asset>), Payout>);
@@ -39,6 +39,9 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     assets.clone().for_each(|asset| conservation(case, asset, breaches));
     deposits(case, model, &mut paid, breaches);
     let (fetched, on_ledger) = (head.snapshots.len() as u64, head.ledger.head.certificate.number());
+    if fetched < on_ledger && case.lacks_snapshots() {
+        return;
+    }
     if fetched < on_ledger && (head.settled_number().is_some() || case.survivors().is_empty()) {
         let gap = format!("no member gave snapshots {} to {on_ledger}", fetched + 1);
         if case.survivors().is_empty() {
@@ -50,7 +53,7 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     }
     withdrawals(case, model, &mut paid, breaches);
     assets.for_each(|asset| members(case, model, asset, &mut paid, breaches));
-    owners(case, model, &mut paid, breaches);
+    owners(case, model, &mut paid, breaches, findings);
     super::stays::payouts(case, model, &mut paid, breaches);
     for (reason, _) in paid.0.keys() {
         breaches.add(6, format_args!("the ledger paid {reason:?}, which was not owed"));
@@ -151,7 +154,13 @@ fn members(
 }
 
 /// Each other owner must have been paid its amount, or be listed for it under the last root.
-fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Breaches) {
+fn owners(
+    case: Case,
+    model: &Model,
+    paid: &mut Unexplained,
+    breaches: &mut Breaches,
+    findings: &mut Findings,
+) {
     let head = case.head;
     let last = head.settled_number().unwrap_or(head.snapshots.len() as u64) as usize;
     let Some(snapshot) = head.snapshots[..last].last() else { return };
@@ -190,6 +199,11 @@ fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Brea
     let is_closed = matches!(head.ledger.head.phase, Phase::Closed { .. });
     if shown.len() < due.len() && !is_closed && !case.survivors().is_empty() {
         let missing = due.len() - shown.len();
-        breaches.add(6, format_args!("{missing} owners are neither paid nor on any page"));
+        match case.why_unread(Unread::Pages) {
+            Some(why) => findings.leave_unchecked(format_args!("{missing} owners' pages"), why),
+            None => {
+                breaches.add(6, format_args!("{missing} owners are neither paid nor on any page"))
+            }
+        }
     }
 }

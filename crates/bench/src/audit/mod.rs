@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 pub use findings::*;
 
-use crate::history::{HeadHistory, History};
+use crate::history::{HeadHistory, History, Unread};
 use crate::plan::{Kind, Stakes};
 use crate::workload::Workload;
 
@@ -81,7 +81,11 @@ pub fn audit(history: &History) -> anyhow::Result<Findings> {
 fn audit_head(case: Case) -> Findings {
     let mut findings = Findings::new(case.history.run.clone(), Default::default());
     let breaches = &mut Breaches::default();
-    chain::check(case, breaches);
+    if let Some(why) = case.why_unread(Unread::Snapshots) {
+        let last = case.head.snapshots.len();
+        findings.leave_unchecked(format_args!("all that follows snapshot {last}"), why);
+    }
+    chain::check(case, breaches, &mut findings);
     let model = model::Model::replay(case, breaches);
     answers::check(case, &model, breaches, &mut findings);
     funds::check(case, &model, breaches, &mut findings);
@@ -144,6 +148,26 @@ impl Case<'_> {
         let planned = &self.head.plan.steps[step];
         let (kind, due_s) = (planned.kind, planned.due_us as f64 / 1e6);
         format!("{} ({kind:?}, due at {due_s:.3} s)", self.head.ids[step])
+    }
+
+    /// What could not be read is no breach, and no proof that there was none.
+    fn why_unread(&self, what: Unread) -> Option<&str> {
+        let mut all = self.history.host.unread.iter();
+        all.find(|it| (it.0, it.1) == (self.head.head, what)).map(|it| it.2.as_str())
+    }
+
+    /// One that could not be reached at the end, and without which the open head ends no transfer.
+    fn silent_member(&self) -> Option<usize> {
+        let is_silent =
+            |&member: &usize| self.why_unread(Unread::BestCertificate { member }).is_some();
+        self.survivors()
+            .into_iter()
+            .find(is_silent)
+            .filter(|_| self.head.settled_number().is_none())
+    }
+
+    fn lacks_snapshots(&self) -> bool {
+        self.why_unread(Unread::Snapshots).is_some()
     }
 
     /// Whether a stay may keep it from being saved.

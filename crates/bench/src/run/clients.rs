@@ -259,9 +259,8 @@ impl Clients {
         let pages = if is_closed { Vec::new() } else { observer.pages(clock).await };
         observer.sight_all(clock).await;
         let mut seen = std::mem::take(&mut *observer.seen.lock());
-        if let Some(error) = seen.last_error {
-            stage.note(format!("head {head}: some snapshots could not be fetched: {error}"));
-        }
+        let unread = seen.unread.into_iter().map(|(what, why)| (*head, what, why));
+        stage.record.lock().unread.extend(unread);
         seen.probes.sort_by_key(|probe| probe.at_us);
         let mut wallets = None;
         if let Some((firms, figures)) = self.firms.as_ref().zip(figures) {

@@ -221,7 +221,7 @@ impl Host<'_> {
                         None if fault.kind.is_change() => {
                             Operators::change(&stage, clock, index).await
                         }
-                        None => ledger::inflict(&stage, clock, fault).await,
+                        None => ledger::inflict(&stage, clock, index).await,
                     };
                     if let Err(error) = outcome {
                         let (kind, at_s) = (fault.kind, fault.at_s);

@@ -10,7 +10,7 @@ use headwater_ledger_net::{Block, Erased, Flood, Included, LedgerError, PayoutRe
 use super::Stage;
 use super::clock::Clock;
 use crate::history::{BlockUse, PaidFor, Payout};
-use crate::workload::{Fault, FaultKind};
+use crate::workload::FaultKind;
 
 /// Long enough for the ledger to be restarted, and for a call that timed out to be made again.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -46,8 +46,10 @@ pub async fn follow_tip(stage: &Stage, clock: Clock) {
     }
 }
 
-pub async fn inflict(stage: &Stage, clock: Clock, fault: &Fault) -> Result<()> {
+pub async fn inflict(stage: &Stage, clock: Clock, index: usize) -> Result<()> {
+    let fault = &stage.workload.faults[index];
     clock.sleep_until(fault.at_us()).await;
+    stage.note_strike(index, clock);
     let value = fault.value as u64;
     if fault.kind == FaultKind::Flood {
         let blocks = (fault.for_s / stage.workload.ledger.block_s).round() as u64;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -18,6 +18,8 @@ use crate::workload::{Fault, FaultKind};
 
 /// A file's time of change is only this fine, so a file that changed this lately may change unseen.
 const MTIME_GRAIN: Duration = Duration::from_millis(20);
+/// A copy that takes longer is no hitch of a busy machine.
+const BRIEF_COPY_US: u64 = 5_000_000;
 
 /// How many faults are in force on a machine. Overlapping ones end with the last.
 #[derive(Default)]
@@ -47,17 +49,24 @@ async fn strike(stage: Arc<Stage>, clock: Clock, index: usize, id: MachineId) ->
     let name = stage.devnet.plan().name(id);
     if fault.kind == FaultKind::OldDisk {
         clock.sleep_until(fault.first_touch_us()).await;
-        let (stage, copy) = (Arc::clone(&stage), copy.clone());
-        spawn_blocking(move || copy_disk(&stage, &stage.workload.faults[index], id, &copy))
-            .await?
-            .with_context(|| format!("cannot copy the disk of {name}"))?;
+        let (began_us, copier, copy) = (clock.now_us(), Arc::clone(&stage), copy.clone());
+        let unfinished =
+            format!("the old_disk of {name} at {} s was not done by the end", fault.at_s);
+        stage.fail(unfinished.clone());
+        let copied = spawn_blocking(move || copy_disk(&copier, clock, id, &copy)).await?;
+        stage.record.lock().failures.retain(|it| *it != unfinished);
+        copied.with_context(|| format!("cannot copy the disk of {name}"))?;
+        if let Some(why) = too_new(fault, clock.now_us() - began_us) {
+            stage.fail(format!("the old_disk of {name} at {} s {why}", fault.at_s));
+        }
     }
     if fault.kind == FaultKind::Partition {
         stage.fences[&id].add(fault.at_us()..fault.end_us());
-        return Ok(());
     }
     clock.sleep_until(fault.at_us()).await;
+    stage.note_strike(index, clock);
     match fault.kind {
+        FaultKind::Partition => {}
         FaultKind::Pause => {
             pause(&stage, id);
             clock.sleep_until(fault.end_us()).await;
@@ -98,6 +107,13 @@ async fn strike(stage: Arc<Stage>, clock: Clock, index: usize, id: MachineId) ->
     Ok(())
 }
 
+/// An old disk is as old as what its copy has left of the planned age.
+fn too_new(fault: &Fault, copying_us: u64) -> Option<String> {
+    let (copying_s, age_us) = (copying_us / 1_000_000, fault.at_us() - fault.first_touch_us());
+    (copying_us > age_us.max(BRIEF_COPY_US))
+        .then(|| format!("lost nothing, as its copy took {copying_s} s; give it a larger value"))
+}
+
 fn restart(stage: &Stage, id: MachineId) -> Result<()> {
     stage.afflict(id, |state| {
         state.down -= 1;
@@ -136,20 +152,21 @@ fn slow_disk(stage: &Stage, id: MachineId, change: impl FnOnce(&mut Vec<u64>)) -
 }
 
 /// Copies the running member's data, then freezes it just long enough to copy what changed.
-fn copy_disk(stage: &Stage, fault: &Fault, id: MachineId, copy: &Path) -> io::Result<()> {
+fn copy_disk(stage: &Stage, clock: Clock, id: MachineId, copy: &Path) -> io::Result<()> {
     let data = stage.devnet.machine_data_folder(id);
     let mut copied = BTreeMap::new();
     for _ in 0..2 {
         mirror(&data, copy, &mut copied)?;
     }
-    let began = Instant::now();
+    let began_us = clock.now_us();
     pause(stage, id);
     stage.devnet.machine(id).pid().into_iter().for_each(wait_until_frozen);
     let outcome = mirror(&data, copy, &mut copied);
     resume(stage, id);
-    let (frozen_ms, at_s) = (began.elapsed().as_millis(), (fault.at_s - fault.value).max(0.0));
+    let (frozen_ms, at_s) = ((clock.now_us() - began_us) / 1000, began_us as f64 / 1e6);
     let name = stage.devnet.plan().name(id);
-    stage.note(format!("old_disk: {name} was frozen for {frozen_ms} ms near {at_s} s, to copy it"));
+    stage
+        .note(format!("old_disk: {name} was frozen for {frozen_ms} ms at {at_s:.1} s, to copy it"));
     outcome
 }
 
@@ -189,4 +206,11 @@ fn mirror(from: &Path, to: &Path, copied: &mut BTreeMap<PathBuf, SystemTime>) ->
     }
     let earlier = std::mem::replace(copied, present);
     earlier.into_keys().filter(|file| !copied.contains_key(file)).try_for_each(std::fs::remove_file)
+}
+
+#[test]
+fn a_copy_that_outlasts_the_disks_age_is_no_old_disk() {
+    let fault = toml::from_str("kind = 'old_disk'\nat_s = 36\nvalue = 8").unwrap();
+    assert_eq!(too_new(&fault, 7_000_000), None);
+    assert!(too_new(&fault, 25_000_000).is_some_and(|it| it.contains("took 25 s")));
 }

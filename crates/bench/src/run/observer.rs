@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use headwater_client::Client;
 use headwater_client::api::{
@@ -19,7 +20,7 @@ use tokio::time::timeout;
 use super::Stage;
 use super::board::Board;
 use super::clock::Clock;
-use crate::history::{NEVER, Probe, Read, Sighting, Snapshot};
+use crate::history::{NEVER, Probe, Read, Sighting, Snapshot, Unread};
 use crate::plan::Custody;
 
 /// Small fetches disturb a member less than large ones.
@@ -51,7 +52,8 @@ pub struct Seen {
     pub snapshots: Vec<Snapshot>,
     pub probes: Vec<Probe>,
     pub sightings: Vec<Sighting>,
-    pub last_error: Option<String>,
+    /// Each with the reason.
+    pub unread: Vec<(Unread, String)>,
 }
 
 impl Observer {
@@ -119,14 +121,21 @@ impl Observer {
 
     async fn fetch_some(&self, after: u64, limit: usize, clock: Clock) -> Vec<Snapshot> {
         let Some(member) = self.anyone(clock) else { return Vec::new() };
+        self.fetch_from(member, after, limit, clock).await.unwrap_or_default()
+    }
+
+    async fn fetch_from(
+        &self,
+        member: usize,
+        after: u64,
+        limit: usize,
+        clock: Clock,
+    ) -> Result<Vec<Snapshot>, String> {
         let query = SnapshotsQuery { after: Some(after), limit: Some(limit), wait_ms: None };
         let rounds = match timeout(CALL_PATIENCE, self.clients[member].history(query)).await {
             Ok(Ok(history)) => history.rounds,
-            Ok(Err(error)) => {
-                self.seen.lock().last_error = Some(format!("member {member}: {error}"));
-                Vec::new()
-            }
-            Err(_) => Vec::new(),
+            Ok(Err(error)) => return Err(format!("member {member}: {error}")),
+            Err(_) => return Err(format!("member {member} gave no answer")),
         };
         let snapshot = |SavedRound { header, certificate, transfers }| {
             let (signatures, unpaid) =
@@ -134,7 +143,7 @@ impl Observer {
             let certificate = Certificate { header, signatures, unpaid };
             Snapshot { certificate, ids: transfers, fetched_us: clock.now_us() }
         };
-        rounds.into_iter().map(snapshot).collect()
+        Ok(rounds.into_iter().map(snapshot).collect())
     }
 
     /// Fetches from several members at once, up to `last` or the first reply that brings nothing.
@@ -161,18 +170,34 @@ impl Observer {
 
     /// Fetches up to `number`, and to all that clients were told of, if any member has them.
     pub async fn catch_up(&self, number: u64, clock: Clock) {
+        self.seen.lock().unread.retain(|it| it.0 != Unread::Snapshots);
         self.fetch_in_stripes(self.board.told.load(Relaxed), clock).await;
         let mut last_gain = Instant::now();
         while self.fetched() < number.max(self.board.told.load(Relaxed)) {
             if self.fetch(clock).await {
                 last_gain = Instant::now();
             } else if last_gain.elapsed() > CATCH_UP_PATIENCE || self.anyone(clock).is_none() {
-                return;
+                if !self.fetch_from_all(clock).await {
+                    return;
+                }
             } else {
                 tokio::time::sleep(FETCH_INTERVAL).await;
             }
         }
-        self.seen.lock().last_error = None;
+    }
+
+    /// Returns whether it got anything. A snapshot is missing only if every member says so.
+    async fn fetch_from_all(&self, clock: Clock) -> bool {
+        let fetch = |member| self.fetch_from(member, self.fetched(), MAX_LIMIT, clock);
+        let replies = join_all(self.present(clock.now_us()).into_iter().map(fetch)).await;
+        let failure = replies.iter().find_map(|it| it.as_ref().err().cloned());
+        let mut seen = self.seen.lock();
+        let Some(more) = replies.into_iter().flatten().find(|it| !it.is_empty()) else {
+            seen.unread.extend(failure.map(|why| (Unread::Snapshots, why)));
+            return false;
+        };
+        seen.snapshots.extend(more);
+        true
     }
 
     async fn probe(&self, member: usize, clock: Clock) {
@@ -228,8 +253,12 @@ impl Observer {
     /// Asks each member that is left for its best certificate.
     pub async fn sight_all(&self, clock: Clock) {
         for member in self.present(clock.now_us()) {
-            if let Ok(kit) = self.clients[member].exit_kit().await {
-                self.sight(member, &kit.certificate);
+            match self.clients[member].exit_kit().await {
+                Ok(kit) => self.sight(member, &kit.certificate),
+                Err(error) => {
+                    let what = Unread::BestCertificate { member };
+                    self.seen.lock().unread.push((what, error.to_string()));
+                }
             }
         }
     }
@@ -237,28 +266,38 @@ impl Observer {
     /// Every page of other owners that a member will give. Also fetches the snapshots up to theirs.
     pub async fn pages(&self, clock: Clock) -> Vec<Page> {
         const ATTEMPTS: usize = 3;
-        let mut pages = Vec::new();
+        let mut failure = None;
         for _ in 0..ATTEMPTS {
             let Some(member) = self.anyone(clock) else { break };
-            let Ok((snapshot, read)) = self.read_pages(&self.clients[member]).await else {
-                continue;
+            let (snapshots, pages) = match self.read_pages(&self.clients[member]).await {
+                Ok(read) => read,
+                Err(error) => {
+                    failure = Some(format!("member {member}: {error}"));
+                    continue;
+                }
             };
-            pages = read;
-            self.catch_up(snapshot, clock).await;
+            self.catch_up(snapshots[1], clock).await;
             let seen = self.seen.lock();
             let all = seen.snapshots.last().map(|last| last.certificate.header.other_owners);
             // A deposit that is credited meanwhile changes the root.
-            if all.is_none_or(|all| pages.iter().all(|page| page.belongs_to(&all))) {
-                break;
+            let (first, last) = (snapshots[0], seen.snapshots.len() as u64);
+            if snapshots == [last; 2]
+                || all.is_none_or(|all| pages.iter().all(|page| page.belongs_to(&all)))
+            {
+                return pages;
             }
+            failure =
+                Some(format!("they are of snapshot {first} on, and the last fetched is {last}"));
         }
-        pages
+        self.seen.lock().unread.extend(failure.map(|why| (Unread::Pages, why)));
+        Vec::new()
     }
 
+    /// With the snapshots at which the reads began and ended.
     async fn read_pages(
         &self,
         client: &Client,
-    ) -> Result<(u64, Vec<Page>), headwater_client::Error> {
+    ) -> Result<([u64; 2], Vec<Page>), headwater_client::Error> {
         let signed = &self.board.signed;
         let latest = client.latest_snapshot().await?.header;
         let (mut snapshot, mut pages, mut listed) = (latest.number, Vec::new(), BTreeSet::new());
@@ -274,6 +313,6 @@ impl Observer {
                 pages.extend(reply.page);
             }
         }
-        Ok((snapshot, pages))
+        Ok(([latest.number, snapshot], pages))
     }
 }

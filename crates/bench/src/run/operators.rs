@@ -83,7 +83,9 @@ impl Operators {
         let unfinished = format!("the {kind} at {at_s} s was not done by the end");
         stage.fail(unfinished.clone());
         clock.sleep_until(stage.workload.faults[index].at_us()).await;
-        let outcome = stage.operators.lock().await.make(stage, *kind, members, index).await;
+        let mut operators = stage.operators.lock().await;
+        stage.note_strike(index, clock);
+        let outcome = operators.make(stage, *kind, members, index).await;
         stage.record.lock().failures.retain(|it| *it != unfinished);
         let now_s = clock.now_us() / 1_000_000;
         outcome.map(|()| stage.note(format!("the {kind} at {at_s} s was done at {now_s} s")))

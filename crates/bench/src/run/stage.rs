@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::clock::Clock;
 use super::members::Afflictions;
 use super::operators::Operators;
 use super::placement::Placement;
@@ -59,6 +60,11 @@ impl Stage {
 
     pub fn fail(&self, text: String) {
         self.record.lock().failures.push(text);
+    }
+
+    /// For the fault with that place in the workload's list.
+    pub fn note_strike(&self, index: usize, clock: Clock) {
+        self.record.lock().strikes.push((index, clock.now_us()));
     }
 
     pub fn afflict<T>(&self, id: MachineId, change: impl FnOnce(&mut Afflictions) -> T) -> T {
