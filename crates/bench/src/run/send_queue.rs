@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use headwater_format::{Answer, Refusal, Rejection};
+use headwater_format::{Answer, Invalid, Refusal, Rejection};
 use headwater_http::retry::doubling;
 use rayon::prelude::*;
 
@@ -321,8 +321,14 @@ impl SendQueue {
     /// Returns when the step will be sent again.
     fn refuse(&mut self, step: u32, answer: Answer, advice_us: Option<u64>, now_us: u64) -> u64 {
         let is_busy = answer == Answer::Refused(Refusal::Busy);
+        // Its parent was refused, and may be saved at any moment.
+        let is_orphan = answer == Answer::for_invalid(Invalid::InputMissing)
+            && self.board.signed.plan.steps[step as usize].kind == Kind::Chained;
         let waiting = self.open.get_mut(&step).filter(|open| open.stage != Stage::Queued);
         let Some(open) = waiting else { return now_us };
+        if is_orphan {
+            open.retry_us = self.first_retry_us;
+        }
         // A head that is not saving cannot know for how long, so the wait grows as well.
         let backoff_us =
             if is_busy { 0 } else { open.retry_us.saturating_sub(self.first_retry_us) };
@@ -389,6 +395,17 @@ mod tests {
         }
         queue.advance(GRACE_US / 2, Vec::new());
         assert!(queue.take_batch(0).windows(2).any(|pair| pair == [child - 1, child]));
+    }
+
+    #[test]
+    fn a_child_that_came_before_its_parent_does_not_back_off_for_its_earlier_refusals() {
+        let (mut queue, _) = sent_once();
+        let child = queue.board.signed.plan.steps_of(Kind::Chained).next().unwrap() as u32;
+        queue.enqueue(child);
+        queue.take_batch(0);
+        queue.open_step(child).retry_us = GRACE_US;
+        tell(&mut queue, child, Answer::for_invalid(Invalid::InputMissing));
+        assert!(queue.open[&child].resend_us < GRACE_US / 2);
     }
 
     const OPEN_ENDS: [Answer; 2] = [Answer::Unknown, Answer::Refused(Refusal::Busy)];
