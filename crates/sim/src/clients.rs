@@ -24,6 +24,11 @@ impl World {
 
     /// Sends transfers on one connection. A member that is down takes none, and gives no tickets.
     pub fn submit(&mut self, node: usize, transfers: Vec<Vec<u8>>) -> Vec<Ticket> {
+        self.submit_as(0, node, transfers)
+    }
+
+    /// With the token that has that number.
+    pub fn submit_as(&mut self, token: u64, node: usize, transfers: Vec<Vec<u8>>) -> Vec<Ticket> {
         if self.nodes[node].process.is_none() {
             return Vec::new();
         }
@@ -52,11 +57,9 @@ impl World {
             batch.push((self.tickets, bytes));
         }
         let tickets = batch.iter().map(|(ticket, _)| *ticket).collect();
-        self.schedule(
-            node,
-            0,
-            Task::Event(Event::Submit { transfers: batch, sender: Default::default() }),
-        );
+        let mut sender = headwater_head::Sender::default();
+        sender.caller.0 = token;
+        self.schedule(node, 0, Task::Event(Event::Submit { transfers: batch, sender }));
         self.disregard_liar(node);
         tickets
     }

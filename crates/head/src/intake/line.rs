@@ -2,12 +2,13 @@
 //!
 //! The rest wait here, where one that is given up costs nothing, and where they keep no look-up from
 //! its turn. Time is counted in looks, so that a member that was itself paused does not blame its disk.
+//! Callers take turns, so one's flood holds up only its own questions.
 
 use std::collections::VecDeque;
 
 use headwater_format::Answer;
 use headwater_mutants::mutant;
-use headwater_store::Horizon;
+use headwater_store::{Caller, Horizon};
 
 use crate::jobs::awaited::{Awaited, Waiter};
 use crate::jobs::verdicts::Question;
@@ -24,6 +25,12 @@ struct Asked {
     questions: VecDeque<(u64, Question)>,
     at: Horizon,
     since: u64,
+}
+
+/// One caller's, oldest first. It is never empty.
+struct Queue {
+    caller: Caller,
+    asked: VecDeque<Asked>,
 }
 
 /// What a question is told if its time runs out: while history is silent, and while it is only busy.
@@ -56,7 +63,8 @@ pub(super) struct Batch {
 }
 
 pub(super) struct Line {
-    waiting: VecDeque<Asked>,
+    /// The first has the next turn.
+    waiting: VecDeque<Queue>,
     running: VecDeque<Running>,
     running_bytes: usize,
     window: usize,
@@ -94,15 +102,25 @@ impl Line {
         self.silent_looks <= self.brief()
     }
 
-    /// A question that came now would be likely to run out of time behind the others.
-    pub fn is_crowded(&self) -> bool {
-        let is_old = |it: &Asked| self.looks - it.since > self.brief();
-        self.waiting.front().is_some_and(is_old) && self.is_history_answering()
+    fn place_of(&self, caller: Caller) -> Option<usize> {
+        self.waiting.iter().position(|it| it.caller == caller || mutant("one-line-for-all-tokens"))
+    }
+
+    /// Its next question would be likely to run out of time behind its others.
+    pub fn is_crowded(&self, caller: Caller) -> bool {
+        let is_old = |at: usize| self.looks - self.waiting[at].asked[0].since > self.brief();
+        self.place_of(caller).is_some_and(is_old) && self.is_history_answering()
     }
 
     pub fn push(&mut self, questions: Vec<(u64, Question)>, at: Horizon) {
-        if !questions.is_empty() {
-            self.waiting.push_back(Asked { questions: questions.into(), at, since: self.looks });
+        let mut rest = VecDeque::from(questions);
+        while let Some(caller) = rest.front().map(|it| it.1.caller) {
+            let own = std::iter::from_fn(|| rest.pop_front_if(|it| it.1.caller == caller));
+            let asked = Asked { questions: own.collect(), at, since: self.looks };
+            match self.place_of(caller) {
+                Some(place) => self.waiting[place].asked.push_back(asked),
+                None => self.waiting.push_back(Queue { caller, asked: [asked].into() }),
+            }
         }
     }
 
@@ -110,8 +128,9 @@ impl Line {
     pub fn hand_out(&mut self) -> Option<Batch> {
         let is_unlimited = mutant("ask-history-all-at-once");
         let window = if is_unlimited { WIDEST_WINDOW } else { self.window };
-        let first =
-            self.waiting.front_mut().filter(|_| self.running_bytes < window || is_unlimited)?;
+        let mut queue =
+            self.waiting.pop_front_if(|_| self.running_bytes < window || is_unlimited)?;
+        let first = &mut queue.asked[0];
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while let Some(next) = first.questions.pop_front_if(|_| bytes < window / JOBS_PER_WINDOW) {
             bytes += next.1.bytes.len();
@@ -119,7 +138,8 @@ impl Line {
         }
         let (Asked { at, since, .. }, waiter) = (&*first, Waiter::default());
         let (at, since, awaited) = (*at, *since, waiter.for_job());
-        self.waiting.pop_front_if(|it| it.questions.is_empty());
+        queue.asked.pop_front_if(|it| it.questions.is_empty());
+        self.waiting.extend((!queue.asked.is_empty()).then_some(queue));
         let fallbacks = batch.iter().map(Fallback::of).collect();
         self.running.push_back(Running { fallbacks, bytes, since, handed_out: self.looks, waiter });
         self.running_bytes += bytes;
@@ -153,7 +173,10 @@ impl Line {
     /// Gives up the jobs whose time has run out. They do no more, and leave their room to others.
     pub fn drop_overdue_jobs(&mut self) -> Vec<Fallback> {
         let (mut overdue, oldest) = (Vec::new(), self.looks.saturating_sub(self.patience));
-        while let Some(job) = self.running.pop_front_if(|it| it.since < oldest) {
+        let (late, rest): (VecDeque<_>, _) =
+            self.running.drain(..).partition(|it| it.since < oldest);
+        self.running = rest;
+        for job in late {
             if job.waiter.has_job_begun() && self.looks - job.handed_out > self.brief() {
                 self.window = (self.window.min(self.running_bytes) / 2).max(NARROWEST_WINDOW);
             }
@@ -165,9 +188,13 @@ impl Line {
 
     /// Likewise for those that no job has.
     pub fn drop_overdue(&mut self) -> Vec<(u64, Question)> {
-        let oldest = self.looks.saturating_sub(self.patience);
-        let overdue = std::iter::from_fn(|| self.waiting.pop_front_if(|it| it.since < oldest));
-        overdue.flat_map(|it| it.questions).collect()
+        let (mut overdue, oldest) = (Vec::new(), self.looks.saturating_sub(self.patience));
+        self.waiting.retain_mut(|Queue { asked, .. }| {
+            let late = std::iter::from_fn(|| asked.pop_front_if(|it| it.since < oldest));
+            overdue.extend(late.flat_map(|it| it.questions));
+            !asked.is_empty()
+        });
+        overdue
     }
 
     /// For questions that are never given up: a job that hangs leaves its room to others.

@@ -149,7 +149,7 @@ impl Intake {
     fn refuse(&self, (ticket, bytes): Submission, refusal: Refusal, replies: &mut Replies) {
         // Looking into history would only deepen an overload.
         let is_plain = matches!(refusal, Refusal::Busy | Refusal::Invalid(Invalid::TooLarge));
-        match is_plain || !self.verdicts.has_room(replies.questions.len()) {
+        match is_plain || !self.verdicts.has_room(ticket, replies.questions.len()) {
             true => replies.answers.push((ticket, Answer::Refused(refusal))),
             false => replies.questions.push((ticket, Question::refused(bytes, refusal))),
         }

@@ -1,6 +1,6 @@
 //! Puts questions about submitted transfers to history, and gives up on those that it takes too long over.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use headwater_format::{Answer, Refusal};
 use headwater_step::{MAX_OPEN_WEIGHT, weight};
@@ -32,6 +32,7 @@ pub(super) struct Verdicts {
     /// With those whose clients have been answered, as their jobs still take room.
     asked: usize,
     asked_weight: usize,
+    asked_by: BTreeMap<u64, usize>,
     /// Those that are owed an outcome, and wait for history to be filled in.
     undecided: Vec<(Ticket, Question)>,
     ask_again_at_us: u64,
@@ -51,6 +52,7 @@ impl Verdicts {
             look_at_us,
             asked,
             asked_weight,
+            asked_by: BTreeMap::new(),
             undecided,
             ask_again_at_us,
             has_given_up,
@@ -80,8 +82,14 @@ impl Verdicts {
         self.asked_weight
     }
 
-    pub fn has_room(&self, besides: usize) -> bool {
-        self.asked + besides < MAX_OPEN_QUESTIONS && self.asked_weight < MAX_OPEN_WEIGHT / 4
+    /// A caller that has few of the open questions may go twice as far.
+    pub fn has_room(&self, ticket: Ticket, besides: usize) -> bool {
+        let fits = |times| {
+            self.asked + besides < times * MAX_OPEN_QUESTIONS
+                && self.asked_weight < times * MAX_OPEN_WEIGHT / 4
+        };
+        let own = || self.asked_by.get(&self.caller_of(ticket).0).copied().unwrap_or(0);
+        fits(1) || (fits(2) && 4 * (own() + besides) < self.asked)
     }
 
     /// Asks history about each, which may show that another copy was saved. Returns the answers of
@@ -93,11 +101,11 @@ impl Verdicts {
         out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
         let mut refused = Vec::new();
-        if self.clients.is_crowded() {
-            questions.retain(|(ticket, it)| {
-                it.when_crowded().map(|answer| refused.push((*ticket, answer))).is_none()
-            });
-        }
+        questions.retain(|(ticket, it)| {
+            let refusal =
+                it.when_crowded().filter(|_| self.clients.is_crowded(self.caller_of(*ticket)));
+            refusal.map(|answer| refused.push((*ticket, answer))).is_none()
+        });
         self.line_up(questions, evidence, out);
         refused
     }
@@ -113,6 +121,7 @@ impl Verdicts {
             question.is_left_out =
                 evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
             self.asked += 1;
+            *self.asked_by.entry(question.caller.0).or_default() += 1;
             self.asked_weight += weight(question.bytes.len(), 1);
         }
         self.clients.push(questions, evidence.horizon);
@@ -121,6 +130,7 @@ impl Verdicts {
 
     fn count_out(&mut self, question: &Question) {
         self.asked -= 1;
+        self.asked_by.entry(question.caller.0).and_modify(|it| *it -= 1);
         self.asked_weight -= weight(question.bytes.len(), 1);
     }
 
@@ -234,6 +244,15 @@ fn each_recent_ticket_has_its_caller() {
     (0..end).for_each(|it| verdicts.note_caller(10 * it, Caller(1 + it % 2)));
     let callers = [9, 10, 19, 20, 10 * end].map(|it| verdicts.caller_of(it).0);
     assert_eq!(callers, [0, 2, 2, 1, 1]);
+}
+
+#[test]
+fn a_caller_that_has_filled_the_room_for_questions_leaves_some_to_another() {
+    let (mut verdicts, full) = (Verdicts::new(Promised::default(), 0), MAX_OPEN_QUESTIONS);
+    [1, 2].into_iter().for_each(|it| verdicts.note_caller(it, Caller(it)));
+    (verdicts.asked, verdicts.asked_by) = (full, [(1, full)].into());
+    assert!(!verdicts.has_room(1, 0) && verdicts.has_room(2, 0));
+    assert!(!verdicts.has_room(2, full / 2));
 }
 
 #[test]

@@ -48,6 +48,27 @@ fn resends_that_take_ten_time_outs_are_confirmed_at_nearly_the_full_rate() {
 }
 
 #[test]
+fn one_tokens_flood_of_resends_keeps_none_of_anothers_from_being_confirmed() {
+    assert_script_catches("one-line-for-all-tokens", || {
+        let (mut world, all) = with_slow_history(200, 20_000)?;
+        let mut modest = Vec::new();
+        for half_second in 0..40 {
+            world.submit_as(1, 0, all.iter().map(encode).collect());
+            // The first jobs are too long, as nobody knows yet how slow history is.
+            if half_second >= 20 {
+                modest.extend(world.submit_as(2, 0, vec![encode(&all[half_second])]));
+            }
+            world.run_us(SECOND_US / 2)?;
+        }
+        world.run_us(6 * SECOND_US)?;
+        let answers = Vec::from_iter(modest.into_iter().map(|it| world.outcome(it)));
+        assert!(answers.iter().all(|it| matches!(it, Some(Answer::Saved { .. }))), "{answers:?}");
+        world.nodes[0].question_us = None;
+        world.heal_and_finish()
+    });
+}
+
+#[test]
 fn questions_that_were_given_up_keep_no_later_one_waiting() {
     assert_script_catches("read-for-nobody", || {
         let (mut world, all) = with_slow_history(100, 200_000)?;
