@@ -68,6 +68,29 @@ impl Admission {
         Self { tuning, answered: Arc::default(), queue: Mutex::new(queue) }
     }
 
+    /// Whether so many are all refused, as there is room for none. It needs no look at them.
+    pub fn turns_away(&self, offered: usize, saved: Saved, now: Instant) -> bool {
+        let mut queue = self.queue();
+        let (answered, open, open_bytes) = self.counts(&queue);
+        let is_saving = queue.observe(saved, answered, now);
+        let is_full = is_saving && !self.has_room(&queue, open, open_bytes);
+        if is_full {
+            let taken = queue.taken;
+            queue.trend.on_offer(offered, 0, taken, now);
+        }
+        is_full
+    }
+
+    /// The transfers that have been answered, those that are open, and their bytes.
+    fn counts(&self, queue: &Queue) -> (usize, usize, usize) {
+        let answered = self.answered.transfers.load(Relaxed);
+        (answered, queue.taken - answered, queue.taken_bytes - self.answered.bytes.load(Relaxed))
+    }
+
+    fn has_room(&self, queue: &Queue, open: usize, open_bytes: usize) -> bool {
+        open < queue.trend.most_open() && self.tuning.has_room(open, open_bytes)
+    }
+
     /// Seats the first of the transfers with these `lengths`, as many as there is room for.
     /// A token `is_within_share` if an overload is others' doing.
     pub fn admit(
@@ -78,17 +101,13 @@ impl Admission {
         now: Instant,
     ) -> Seats {
         let (mut queue, offered) = (self.queue(), lengths.len());
-        let answered = self.answered.transfers.load(Relaxed);
-        let open = queue.taken - answered;
-        let open_bytes = queue.taken_bytes - self.answered.bytes.load(Relaxed);
+        let (answered, open, open_bytes) = self.counts(&queue);
         let is_saving = queue.observe(saved, answered, now);
         // In a stall the member has time to spare, and can say more than `busy` when it is full.
         let is_limited = is_saving && !is_within_share;
-        let most = queue.trend.most_open();
         let (mut transfers, mut bytes) = (0, 0);
         for length in lengths {
-            let open = open + transfers;
-            if is_limited && (open >= most || !self.tuning.has_room(open, open_bytes + bytes)) {
+            if is_limited && !self.has_room(&queue, open + transfers, open_bytes + bytes) {
                 break;
             }
             (transfers, bytes) = (transfers + 1, bytes + length);
@@ -119,7 +138,8 @@ impl Admission {
     }
 }
 
-fn shortest_wait(answer: Answer) -> Option<Duration> {
+/// None unless it is a refusal that waiting helps.
+pub fn shortest_wait(answer: Answer) -> Option<Duration> {
     let Answer::Refused(refusal) = answer else { return None };
     Some(Duration::from_millis(match refusal {
         Refusal::Busy => 50,

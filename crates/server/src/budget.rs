@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::access::Grant;
 use crate::app::Shared;
 use crate::credit::Credit;
+use crate::rest::Rest;
 
 /// Few, so that one token's reads leave the disk and the cores to the head.
 const TOKEN_THREADS: usize = 2;
@@ -48,6 +49,7 @@ pub struct Budgets {
 pub struct Budget {
     pub caller: Caller,
     pub credit: Credit,
+    pub rest: Rest,
     own_threads: Arc<Semaphore>,
     page_turns: Arc<Semaphore>,
     own_page_bytes: Arc<Semaphore>,
@@ -121,6 +123,7 @@ impl Budget {
         Arc::new(Self {
             caller,
             credit,
+            rest: Rest::default(),
             own_threads,
             page_turns,
             own_page_bytes,

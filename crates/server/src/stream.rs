@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
+use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt, OptionFuture};
 use headwater_api::{
     ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, MAX_FRAME_TRANSFERS, Outcome,
     Proof, RetryAfter, ServerFrame, Snapshots, StreamQuery,
@@ -16,10 +16,11 @@ use headwater_format::{Answer, Refusal, encode};
 use headwater_http::websocket::{self, Message, Served};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::Scope;
 use crate::access::Grant;
+use crate::admission::shortest_wait;
 use crate::app::App;
 use crate::problem::{Problem, Result};
 use crate::submit::{self, Answers, Submitter, Unanswered};
@@ -39,6 +40,13 @@ struct Ended;
 type Received = Option<std::result::Result<Message, websocket::Error>>;
 type Step = std::result::Result<(), Ended>;
 
+/// Those of a frame that never became open.
+#[derive(Default)]
+struct Refused {
+    no_room: Answers,
+    over_rate: Answers,
+}
+
 struct Stream {
     app: Arc<App>,
     grant: Arc<Grant>,
@@ -50,6 +58,8 @@ struct Stream {
     submitter: Submitter,
     /// The last frame's transfers, on their way to the member. No frame is read meanwhile.
     submitting: Fuse<BoxFuture<'static, Result<()>>>,
+    /// Nor is one read until then, after many refusals.
+    rests_until: Option<tokio::time::Instant>,
     /// Taken by the first `Follow`.
     snapshots: Option<mpsc::Sender<Message>>,
     /// Aborted with the connection.
@@ -76,6 +86,7 @@ pub async fn converse(
         query,
         submitter,
         submitting,
+        rests_until: None,
         snapshots,
         subscriber,
     };
@@ -90,11 +101,14 @@ impl Stream {
         let mut stopped = std::pin::pin!(app.stopped());
         loop {
             let is_submitting = !self.submitting.is_terminated();
+            let rests_until = self.rests_until;
+            let is_reading = !is_submitting && rests_until.is_none() && open.len() < most_open;
             tokio::select! {
                 Some(answers) = open.next() => self.answer(answers).await?,
+                Some(()) = OptionFuture::from(rests_until.map(sleep_until)) => self.rests_until = None,
                 // It fails only when the node stops, which the last branch sees.
                 _ = &mut self.submitting, if is_submitting => {}
-                message = receive(&mut self.socket, &mut self.read_ahead), if !is_submitting && open.len() < most_open => {
+                message = receive(&mut self.socket, &mut self.read_ahead), if is_reading => {
                     self.take(message, open).await?;
                 }
                 Some(message) = followed.recv() => self.send(message).await?,
@@ -133,33 +147,44 @@ impl Stream {
         let open_before = open.len();
         let refused = match frame {
             Ok(ClientFrame::Submit(transfers)) => self.submit(transfers, open),
-            Ok(ClientFrame::Follow(follow)) => self.follow(follow).map(|()| Vec::new()),
+            Ok(ClientFrame::Follow(follow)) => self.follow(follow).map(|()| Refused::default()),
             Err(problem) => Err(problem),
         };
-        if open.len() == open_before {
+        if open.len() == open_before && !refused.as_ref().is_ok_and(|it| !it.no_room.is_empty()) {
             self.socket.charge_idle(bytes);
         }
         match refused {
-            Ok(refused) => self.answer_with(refused, Some(OVER_RATE_RETRY)).await,
+            Ok(Refused { no_room, over_rate }) => {
+                if !no_room.is_empty() {
+                    self.answer(no_room).await?;
+                }
+                self.answer_with(over_rate, Some(OVER_RATE_RETRY)).await
+            }
             Err(problem) => self.send(error_frame(problem)).await,
         }
     }
 
-    /// Returns the refusals of those that are over the token's rate.
     fn submit(
         &mut self,
         mut transfers: Vec<(u64, Bytes)>,
         open: &mut Unanswered,
-    ) -> Result<Answers> {
+    ) -> Result<Refused> {
         self.grant.require(Scope::Pay)?;
         self.join_arrived(&mut transfers, open.len());
         let too_many = transfers.split_off(self.grant.allow_transfers(transfers.len()));
-        self.submitting = self.submitter.clone().submit(open.list(transfers)).boxed().fuse();
-        let busy = Answer::Refused(Refusal::Busy);
-        if !too_many.is_empty() {
-            self.app.metrics.record([(Outcome::Refused, Instant::now(), too_many.len() as u32)]);
+        let over_rate = self.refuse(too_many);
+        if self.submitter.turns_away(transfers.len()) {
+            return Ok(Refused { no_room: self.refuse(transfers), over_rate });
         }
-        Ok(too_many.into_iter().map(|(tag, _)| (tag, busy)).collect())
+        self.submitting = self.submitter.clone().submit(open.list(transfers)).boxed().fuse();
+        Ok(Refused { no_room: Vec::new(), over_rate })
+    }
+
+    fn refuse(&self, transfers: Vec<(u64, Bytes)>) -> Answers {
+        if !transfers.is_empty() {
+            self.app.metrics.record([(Outcome::Refused, Instant::now(), transfers.len() as u32)]);
+        }
+        transfers.into_iter().map(|(tag, _)| (tag, Answer::Refused(Refusal::Busy))).collect()
     }
 
     /// Adds the transfers of frames that have arrived too, as a frame costs more than a transfer.
@@ -184,7 +209,10 @@ impl Stream {
 
     async fn answer(&mut self, answers: Answers) -> Step {
         let told = answers.iter().map(|(_, answer)| *answer);
-        let advice = self.app.admission.advise(told, Instant::now());
+        let advice = self.app.admission.advise(told.clone(), Instant::now());
+        if advice.is_some() {
+            self.rests_until = self.submitter.rest_after(told.filter_map(shortest_wait).count());
+        }
         if let Some(proof) = self.proof_of(&answers) {
             self.socket.feed(Message::Binary(proof.frame())).await.or(Err(Ended))?;
         }

@@ -10,12 +10,12 @@ use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Address, Answer, Invalid, Refusal};
 use headwater_head::Sender;
 use headwater_state::check_transfers;
-use slab::Slab;
 use tokio::sync::mpsc;
 
 use crate::app::App;
 use crate::budget::Budget;
 use crate::credit::{DEAR, Repayment, cost};
+use crate::open::{Open, OpenTransfers};
 use crate::problem::{Problem, Result};
 use crate::{Call, Saved};
 
@@ -37,21 +37,12 @@ pub struct Submitter {
     only_at: OnlyAt,
 }
 
-/// The transfers that still need an answer. The member knows each by its key here, as a client's
-/// tags need not be unique.
+/// The transfers that still need an answer.
 pub struct Unanswered {
     app: Arc<App>,
     budget: Arc<Budget>,
-    open: Slab<Open>,
+    open: OpenTransfers,
     answers: mpsc::UnboundedReceiver<Answers>,
-}
-
-#[derive(Clone, Copy)]
-struct Open {
-    tag: u64,
-    arrived: Instant,
-    saved_before: u64,
-    cost: u64,
 }
 
 /// Transfers in order, each with its key and its cost.
@@ -65,10 +56,27 @@ pub fn channel(app: &Arc<App>, only_at: OnlyAt) -> (Submitter, Unanswered) {
     let (budget, (sender, answers)) = (app.budgets.of_caller(), mpsc::unbounded_channel());
     let submitter =
         Submitter { app: app.clone(), budget: budget.clone(), answers: sender, only_at };
-    (submitter, Unanswered { app: app.clone(), budget, open: Slab::new(), answers })
+    (submitter, Unanswered { app: app.clone(), budget, open: OpenTransfers::default(), answers })
 }
 
 impl Submitter {
+    /// Whether so many are refused unread, as the member has room for none.
+    pub fn turns_away(&self, count: usize) -> bool {
+        count > 0
+            && !self.budget.is_within_share()
+            && self.app.admission.turns_away(count, self.saved(), Instant::now())
+    }
+
+    /// Until when a socket that has had so many refusals is not read.
+    pub fn rest_after(&self, refusals: usize) -> Option<tokio::time::Instant> {
+        self.budget.rest.after(refusals, self.app.backend.cores, tokio::time::Instant::now())
+    }
+
+    fn saved(&self) -> Saved {
+        let transfers = self.app.backend.saved_transfers.load(Relaxed);
+        Saved { snapshot: self.app.saved(), transfers }
+    }
+
     /// Waits for the token's credit, and refuses those that the member has no room for.
     pub async fn submit(self, Listed { mut transfers, costs }: Listed) -> Result<()> {
         let (credit, mut costs) = (&self.budget.credit, &costs[..]);
@@ -93,9 +101,7 @@ impl Submitter {
             let (lengths, is_within_share) =
                 (paid.iter().map(|it| it.1.len()), self.budget.is_within_share());
             let App { admission, backend, .. } = &*self.app;
-            let transfers_saved = backend.saved_transfers.load(Relaxed);
-            let saved = Saved { snapshot: self.app.saved(), transfers: transfers_saved };
-            let mut seats = admission.admit(lengths, is_within_share, saved, Instant::now());
+            let mut seats = admission.admit(lengths, is_within_share, self.saved(), Instant::now());
             self.tell(paid.drain(seats.count()..), Refusal::Busy);
             self.refuse(&mut paid, Invalid::TooLarge, |bytes| bytes.len() > MAX_TRANSFER_BYTES);
             if needs_screening && !paid.is_empty() {
@@ -153,13 +159,15 @@ impl Unanswered {
 
     pub fn list(&mut self, mut transfers: Vec<(u64, Bytes)>) -> Listed {
         let (arrived, saved_before) = (Instant::now(), self.app.saved());
-        let list = |(tag, bytes): &mut (u64, Bytes)| {
-            let cost = cost(bytes);
-            *tag = self.open.insert(Open { tag: *tag, arrived, saved_before, cost }) as u64;
-            cost
-        };
-        let costs = transfers.iter_mut().map(list).collect();
+        let mut costs = Vec::with_capacity(transfers.len());
         self.budget.count_open(transfers.len(), 0);
+        transfers.retain_mut(|(tag, bytes)| {
+            let open = Open { tag: *tag, arrived, saved_before, cost: None };
+            let Some((key, cost)) = self.open.add(open, bytes, cost) else { return false };
+            *tag = key;
+            costs.push(cost);
+            true
+        });
         Listed { transfers, costs }
     }
 
@@ -176,34 +184,26 @@ impl Unanswered {
 
     /// For when the client has left: its token is still repaid for what gets saved, and only that.
     pub async fn settle(mut self) {
-        while !self.open.is_empty() && self.next().await.is_some() {}
+        while self.len() > 0 && self.next().await.is_some() {}
     }
 
-    fn take(&mut self, mut answers: Answers) -> Answers {
+    fn take(&mut self, answers: Answers) -> Answers {
         let (mut runs, mut repayment) = (Vec::new(), Repayment::default());
-        let open_before = self.open.len();
-        answers.retain_mut(|(key, answer)| {
-            let open = match answer {
-                Answer::Pending => self.open.get(*key as usize).copied(),
-                _ => self.open.try_remove(*key as usize),
-            };
-            let Some(Open { tag, arrived, saved_before, cost }) = open else { return false };
-            repayment.add(cost, *answer, saved_before);
-            let outcome = Outcome::of(*answer);
+        let (open_before, mut tagged) = (self.open.len(), Vec::with_capacity(answers.len()));
+        let mut tell = |Open { tag, arrived, saved_before, cost }, answer| {
+            cost.into_iter().for_each(|cost| repayment.add(cost, answer, saved_before));
+            let outcome = Outcome::of(answer);
             match runs.last_mut() {
                 Some((same, since, count)) if (*same, *since) == (outcome, arrived) => *count += 1,
                 _ => runs.push((outcome, arrived, 1)),
             }
-            *key = tag;
-            true
-        });
-        if self.open.is_empty() && self.open.capacity() > ANSWERS_AT_ONCE {
-            self.open = Slab::new();
-        }
+            tagged.push((tag, answer));
+        };
+        answers.into_iter().for_each(|(key, answer)| self.open.answer(key, answer, &mut tell));
         self.budget.count_open(0, open_before - self.open.len());
         self.budget.credit.repay(repayment);
         self.app.metrics.record(runs);
-        answers
+        tagged
     }
 }
 

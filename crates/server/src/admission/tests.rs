@@ -206,3 +206,14 @@ fn advice_grows_with_the_refused_and_is_only_for_those_that_waiting_helps() {
     assert!(waits[0] < waits[1] && waits[1] < waits[2]);
     assert_eq!(admission.advise(repeat_n(BUSY, 1 << 20), now), Some(LONGEST_ADVICE));
 }
+
+#[test]
+fn a_full_member_turns_a_frame_away_unread_unless_it_stands_still() {
+    let (now, head) = (Instant::now(), Saved::default());
+    let admission = Admission::new(Tuning { max_open_transfers: 2, ..Tuning::default() }, now);
+    let _first = admission.admit([0].into_iter(), false, head, now);
+    assert!(!admission.turns_away(100, head, now));
+    let _second = admission.admit([0].into_iter(), false, head, now);
+    assert!(admission.turns_away(1, head, now));
+    assert!(!admission.turns_away(1, head, now + 2 * STALL));
+}

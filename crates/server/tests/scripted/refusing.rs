@@ -43,6 +43,48 @@ async fn what_has_no_room_never_reaches_the_member_and_is_told_when_to_come_back
 }
 
 #[tokio::test]
+async fn a_socket_that_is_refused_without_end_is_read_no_faster_than_a_core_can_afford() {
+    const FLOOD: usize = 60_000;
+    let tuning = Tuning { max_open_transfers: 1, ..Tuning::default() };
+    let mut rig = Rig::start_tuned(tuning, |_| {}).await;
+    let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    let began = Instant::now();
+    let member = async {
+        loop {
+            rig.saved.send_modify(|saved| *saved += 1);
+            let (taken, answers) = rig.submission().await;
+            answers.send(all(&taken, BUSY)).unwrap();
+        }
+    };
+    let client = async {
+        for _ in 0..FLOOD / 1000 {
+            sender.submit(&[(1, b"a"); 1000]).await.unwrap();
+            assert_eq!(take_answers(&mut receiver, 1000).await, [(1, BUSY); 1000]);
+        }
+    };
+    let flood = async {
+        tokio::select! { () = client => {}, () = member => {} }
+    };
+    tokio::time::timeout(Duration::from_secs(120), flood).await.unwrap();
+    // A busy machine only makes it longer.
+    assert!(began.elapsed() >= Duration::from_millis(500), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_resend_of_what_has_waited_long_gets_its_answer_with_no_work_for_the_member() {
+    let mut rig = Rig::start(|_| {}).await;
+    let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    sender.submit(&[(1, b"a")]).await.unwrap();
+    let (first, answers) = rig.submission().await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    sender.submit(&[(2, b"a"), (3, b"b")]).await.unwrap();
+    let (second, _) = rig.submission().await;
+    assert!(second.iter().map(|it| &it.1[..]).eq([b"b"]));
+    answers.send(all(&first, SAVED)).unwrap();
+    assert_eq!(take_answers(&mut receiver, 2).await, [(1, SAVED), (2, SAVED)]);
+}
+
+#[tokio::test]
 async fn delivery_does_not_come_back_sooner_than_advised() {
     let mut rig = Rig::start(|_| {}).await;
     let (client, deadline) = (rig.client(Scope::Pay), Instant::now() + Duration::from_millis(999));
