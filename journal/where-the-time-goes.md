@@ -1,6 +1,7 @@
 # Where the time goes
 
 One table for each time that the main job was measured in full: 16 members, 2 million entries, and 20,000 transfers/s for 120 s. The oldest is first.
+Release 0.10.0 is `b6a8f960`. The later commits here led to 0.11.0, though most still bore the number 0.10.0.
 
 ## Method
 
@@ -55,7 +56,7 @@ That takes sixteen machines of 8 cores, and one more for the ledger and the audi
 
 ### The main job
 
-Commit `3f4607ba` with no switch on, which is early 0.10.0 with staggered parts. `quick` profile, one run, clean audit. The machines were virtual Zen 5 **with AVX-512**, 2 ms or more apart through tunnels, and their hosts withheld up to 1.3 cores. Clocks were compared by the quickest of many round trips.
+Commit `3f4607ba` with no switch on, which is an early 0.11.0 with staggered parts. `quick` profile, one run, clean audit. The machines were virtual Zen 5 **with AVX-512**, 2 ms or more apart through tunnels, and their hosts withheld up to 1.3 cores. Clocks were compared by the quickest of many round trips.
 
 | | Typical | The slowest 1% |
 |---|---|---|
@@ -157,7 +158,7 @@ Shorter steps write more, 1,396 bytes a transfer against 1,232, and so may deepe
 
 ## With the leaner log, on one machine
 
-Early 0.10.0 with [the leaner log](decisions/a-leaner-log.md), `quick` profile, one run, clean audit. The build also kept nodes off the disk's core, which gained nothing and is gone. The machine and the limit are those of the first table, and its host withheld 0.4 cores.
+An early 0.11.0 with [the leaner log](decisions/a-leaner-log.md), `quick` profile, one run, clean audit. The build also kept nodes off the disk's core, which gained nothing and is gone. The machine and the limit are those of the first table, and its host withheld 0.4 cores.
 
 | | Typical | The slowest 1% |
 |---|---|---|
@@ -215,7 +216,7 @@ In one sample, no member signed last in over 14% of the rounds. No wallet stood 
 
 **What it says.** The nodes wrote 510 MB/s on average, which is 2.3 times the least, and leaves the disk no room for bursts. When waits are longest, the machine is mostly idle and waits for that disk. So the day needs fewer bytes, or more disks, before it needs less computing.
 
-## Release 0.10.0, on one machine
+## An early build of 0.11.0, on one machine
 
 Commit `3142bc25`, release build, one run, clean audit. The 16 members shared 32 virtual Zen 3 cores **with no AVX-512**, of which the host withheld 0.6, and one disk.
 This is the worst of [five such runs](decisions/timings-of-0-10.md#the-main-job). The other four, on a host that withheld nothing, had medians of 11 to 12 ms and p99s of 19 to 22.
@@ -238,3 +239,32 @@ This is the worst of [five such runs](decisions/timings-of-0-10.md#the-main-job)
 | Who was last | Nobody over 12% of the time | Nobody over 24% |
 
 The typical wait is 4.2 times that limit, and 2.9 times on the calm host. A sync took 2.3 ms on average here and 1.2 there, though the members wrote only 243 MB/s. So what stands in the way is still the one disk, and then the gathering of seals among sixteen members on 32 cores.
+
+## 0.11.0 beside the bare program, on one machine
+
+The code of `47b309e2`, release build, one run, clean audit. The 16 members shared 32 virtual Zen 3 cores **with no AVX-512**, of which the host withheld 0.2, and one disk.
+[Its own entry](decisions/the-long-runs-tail.md) has the other runs on that machine, with 0.10.0 in turn.
+
+| | Typical | The slowest 1% |
+|---|---|---|
+| **A transfer's wait, ms** | **13.3** | **Over 24.6** |
+| The limit, ms | 4.9 | 7.9 |
+| The limit beside 150 MB/s of other writes | 5.0 | 8.5 |
+| Sealed: half / 90% / all | 0.6 / 1.3 / 1.6 | 0.8 / 2.0 / 3.2 |
+| Every seal heard | 2.1 / 2.5 / 2.8 | 3.7 / 4.3 / 4.9 |
+| Votes checked | 2.4 / 2.9 / 3.2 | 4.0 / 4.8 / 5.5 |
+| Executed | 3.1 / 3.9 / 4.3 | 5.3 / 6.6 / 7.6 |
+| Synced | 3.9 / 4.4 / 4.8 | 7.1 / 8.6 / 9.7 |
+| Signed | 4.0 / 4.7 / 5.1 | 7.2 / 8.9 / 10.3 |
+| Held | 7.4 / 8.1 / 8.5 | 14.8 / 16.2 / 17.5 |
+| Saved | 10.8 / 11.4 / 11.8 | 21.3 / 22.5 / 23.3 |
+| The tail of signing | 0.4 | 1.4 |
+| The voting threads, until 90% had signed | Computing or staying awake 89%, sending 6%, submitting writes 1%, asleep for peers 2% and for the disk 2% | Not sampled |
+| Where the last signer lost time | Its sync 45%, gathering seals 30%, votes 15%, executing 10% | Its sync 60%, gathering 16%, executing 13%, votes 10% |
+| Who was last | The busiest member in 14% of the rounds, and no other in over 8% | Nobody over 16% |
+
+**The limit** is the wait of a bare program on the same machine, for as long. Its sixteen processes exchange a head's messages, and sync twice for each round, into 128 MiB that they reuse.
+It has no cryptography and no state. The 150 MB/s went to new blocks, and are about what the members write beside their logs.
+
+**What it says.** The typical wait is 2.7 times the limit, and the p99 2.9 times the one with other writes. The aim is twice.
+This run met no spell of the disk, so its slowest 1% are ordinary steps that took twice as long. No member is the slow one. Members and driver kept 23 of the 32 cores busy, so each member needs less to do.

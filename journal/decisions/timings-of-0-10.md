@@ -1,4 +1,6 @@
-# 0.10.0 beside 0.9.0
+# Early builds of 0.11.0 beside 0.9.0
+
+These builds bore the number 0.10.0. The release of that number is `b6a8f960`, which has none of their changes.
 
 Each change of this release was timed by itself. This entry asks what they come to together. It has every run behind [the published table](../../docs/performance.md#figures), and then [an earlier comparison](#an-earlier-comparison).
 
@@ -28,7 +30,7 @@ One batch met a host that withheld 6 to 14 cores. Its runs are below too. After 
 | 0.9.0 | 10.5 | 22.2 | 37.1 | 18.5 | 49 | 67.0 | 1,338 | 361 |
 | `f69f0aa0`, logging its marks | 11.7 | 21.8 | 28.7 | | | | 819 | |
 
-The last run was for a table of where the time goes, which our script then did not print, as its own deadline had passed. [Its repeat](../where-the-time-goes.md#release-0100-on-one-machine), on another Zen 3 that withheld 0.6 cores, had a p50 of 16.5 and **a p99 of 115**.
+The last run was for a table of where the time goes, which our script then did not print, as its own deadline had passed. [Its repeat](../where-the-time-goes.md#an-early-build-of-0110-on-one-machine), on another Zen 3 that withheld 0.6 cores, had a p50 of 16.5 and **a p99 of 115**.
 
 This disk had no spell in those 25 minutes, under either release: no second's mean write took over 0.5 ms. So the runs show what [the log with no zeros](a-disk-that-falls-behind.md) costs, and not what it was made for. A sync took 1.19 to 1.31 ms against 1.04 to 1.07, and a wait has three.
 
