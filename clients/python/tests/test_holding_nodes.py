@@ -8,10 +8,10 @@ from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from headwater import Client, HeadwaterError
+from headwater import ApiError, Client, HeadwaterError
 from test_hostile_members import CASES, HEAD, OTHER_HEAD
 from test_known_lies import Reply, client_for, member, told, transfer_of
-from test_retries import error
+from test_retries import ADDRESS, error
 
 CASE = CASES["a rival"]
 SAVED = {"outcome": "saved", "final": True, "snapshot": 7, "message": ""}
@@ -63,6 +63,19 @@ def test_a_rate_limit_keeps_no_read_from_the_next_node(slow: Slow) -> None:
         Client([liar, slow(0, 0, 0, TRUE)], "token") as client,
     ):
         assert client.manifest() == HEAD
+
+
+def test_a_list_goes_on_at_the_member_that_gave_its_cursor() -> None:
+    limits, page = [error(429, "rate_limited")], {"snapshot": 7, "entries": [], "next": None}
+    with (
+        member(lambda *_: limits.pop() if limits else (200, page)) as giver,
+        member(lambda *_: error(400, "bad_request")) as other,
+    ):
+        with Client([giver, other], "token") as client:
+            assert client.entries_page(ADDRESS, "sealed").snapshot == 7
+        with Client([other, other], "token") as client, pytest.raises(ApiError) as refusal:
+            client.entries_page(ADDRESS, "sealed")
+        assert refusal.value.code == "bad_request"
 
 
 @pytest.mark.parametrize("call", ["deliver", "submit"])

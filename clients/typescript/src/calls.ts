@@ -32,8 +32,11 @@ export async function call<S extends z.ZodType>(
   }
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
   try {
-    return await send(nodes, target, { ...options, waitMs }, (got) =>
-      read(reply, got, options.isForIt),
+    return await send(
+      nodes,
+      target,
+      { ...options, waitMs, continuesList: query.has("after") },
+      (got) => read(reply, got, options.isForIt),
     );
   } catch (error) {
     if (error instanceof LacksHistory) return error.reply as z.output<S>;

@@ -37,6 +37,8 @@ export interface Sending {
   mostBytes?: number;
   /** What it asks for is proven to exist, so no refusal counts while another node is sending it. */
   mustExist?: boolean;
+  /** A list's cursor may be good only at the member that gave it, so one refusal says nothing. */
+  continuesList?: boolean;
 }
 
 export interface Reply {
@@ -159,8 +161,8 @@ export class Nodes {
             slow.push(url);
             if (progress.until > performance.now()) arriving.add(url);
           }
-          if (failure === late || rank(error) >= rank(failure)) failure = error;
-          if (rank(error) >= Rank.request && !(sending.mustExist && arriving.size > 0)) {
+          if (failure === late || rank(error, sending) >= rank(failure, sending)) failure = error;
+          if (rank(error, sending) >= Rank.request && !(sending.mustExist && arriving.size > 0)) {
             stayAt(url);
             throw error;
           }
@@ -168,7 +170,7 @@ export class Nodes {
           this.#connections.renew(url);
         }
       }
-      const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.timeoutMs;
+      const inAllMs = rank(failure, sending) >= Rank.gone ? HISTORY_PATIENCE_MS : this.timeoutMs;
       if (slow.length === 0 || !this.areSeveral || signal?.aborted) throw failure;
       if (arriving.size === 0 && performance.now() >= began + waitMs + inAllMs) throw failure;
       order = [...order.filter((url) => !slow.includes(url)), ...slow];
@@ -267,9 +269,10 @@ async function bytesOf(
   return Buffer.concat(pieces);
 }
 
-function rank(error: HeadwaterError): number {
+function rank(error: HeadwaterError, { continuesList }: Sending = {}): number {
   if (!(error instanceof ApiError)) return Rank.connection;
   if (error.head !== undefined) return Rank.elsewhere;
+  if (continuesList && error.code === "bad_request") return Rank.elsewhere;
   if (error.code === "pruned") return Rank.gone;
   if (error.code === "not_here_yet") return Rank.coming;
   return error.status >= 500 ? Rank.server : Rank.request;

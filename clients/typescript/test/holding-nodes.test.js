@@ -55,6 +55,17 @@ test("a rate limit keeps no read from the next node", async (t) => {
   assert.deepEqual(await new hw.Client(urls, "token").manifest(), manifest);
 });
 
+test("a list goes on at the member that gave its cursor", async (t) => {
+  const limits = [error(429, "rate_limited")];
+  const page = { snapshot: 7, entries: [], next: null };
+  const giver = await serve(t, () => limits.pop() ?? [200, page]);
+  const other = await serve(t, () => error(400, "bad_request"));
+  const address = hw.addressOf(hw.SecretKey.generate().public);
+  const read = (urls) => new hw.Client(urls, "token").entriesPage(address, "sealed");
+  assert.equal(Number((await read([giver, other])).snapshot), 7);
+  await assert.rejects(read([other, other]), { code: "bad_request" });
+});
+
 for (const call of ["deliver", "submit"]) {
   test(`calls go on to the next node after an unproven ${call}`, async (t) => {
     const it = lies.members.find(({ name }) => name === "a rival");

@@ -78,7 +78,10 @@ def call(
     headers |= {} if as_of is None else {"Headwater-As-Of": str(as_of)}
     target = path + (f"?{urlencode(given)}" if given else "")
     method = method or ("GET" if body is None else "POST")
-    request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline, most_bytes)
+    wait_s = (wait_ms or 0) / 1000
+    request = Request(
+        method, target, headers, body, wait_s, deadline, most_bytes, continues_list="after" in given
+    )
     try:
         return _send(
             nodes, request, partial(_read, reply, is_for_it), [] if misses is None else misses

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import partial
 from typing import TypeVar
 
 from urllib3 import Timeout
@@ -43,6 +44,8 @@ class Request:
     most_bytes: int = MOST_REPLY_BYTES
     # What it asks for is proven to exist, so no refusal counts while another node is sending it.
     must_exist: bool = False
+    # A list's cursor may be good only at the member that gave it, so one refusal says nothing.
+    continues_list: bool = False
 
 
 class _Rank(IntEnum):
@@ -148,6 +151,7 @@ class Nodes:
         late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         failure: HeadwaterError = late
         arriving: set[int] = set()
+        rank = partial(_rank, continues_list=request.continues_list)
         while True:
             slow: set[int] = set()
             for index in order:
@@ -165,9 +169,9 @@ class Nodes:
                         slow.add(index)
                         if isinstance(error, Unreachable) and PROGRESS.until > time.monotonic():
                             arriving.add(index)
-                    if failure is late or _rank(error) >= _rank(failure):
+                    if failure is late or rank(error) >= rank(failure):
                         failure = error
-                    if _rank(error) < _Rank.REQUEST or (request.must_exist and arriving):
+                    if rank(error) < _Rank.REQUEST or (request.must_exist and arriving):
                         self._pools[self._urls[index]].renew()
                         continue
                     if index != first:
@@ -177,7 +181,7 @@ class Nodes:
                 if index != first:
                     self._current = index
                 return reply
-            in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self.timeout_s
+            in_all_s = _HISTORY_PATIENCE_S if rank(failure) >= _Rank.GONE else self.timeout_s
             is_over = time.monotonic() >= began + request.wait_s + in_all_s
             if (is_over and not arriving) or not (slow and self.are_several):
                 raise failure
@@ -212,10 +216,10 @@ class Nodes:
             raise Unreachable(f"no reply from {url}: {error!r}") from error
 
 
-def _rank(error: HeadwaterError) -> _Rank:
+def _rank(error: HeadwaterError, *, continues_list: bool = False) -> _Rank:
     if not isinstance(error, ApiError):
         return _Rank.CONNECTION
-    if error.head:
+    if error.head or (continues_list and error.code == "bad_request"):
         return _Rank.ELSEWHERE
     of_history = {"pruned": _Rank.GONE, "not_here_yet": _Rank.COMING}
     return of_history.get(error.code, _Rank.SERVER if error.status >= 500 else _Rank.REQUEST)
