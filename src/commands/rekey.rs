@@ -64,7 +64,7 @@ pub struct Args {
     /// Send nothing: write it to this file, for `headwater sign`. It stays good until the account's next change of key.
     #[arg(long, value_name = "FILE")]
     prepare: Option<PathBuf>,
-    /// The head's manifest. It is needed unless the account's address names the head.
+    /// The head's manifest. Only the ledger's half can do without.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
@@ -155,16 +155,11 @@ async fn rekey(
     out: Output,
 ) -> Result<Option<(Manifest, Rekey, Account)>> {
     let patience = args.patience().unwrap_or(HEAD_TIMEOUT);
-    ensure!(
-        args.manifest.is_some() || args.account != args.account.plain().into(),
-        "this run changed nothing, as it needs its head named: set --manifest or \
-         HEADWATER_MANIFEST, or give the account as `headwater address` prints it"
-    );
-    let shown = within(patience, client.newest_manifest()).await?;
-    let trusted = match &args.manifest {
-        Some(file) => read_manifest(file)?,
-        None => shown.first(),
-    };
+    let trusted = read_manifest(args.manifest.as_deref().context(
+        "this run changed nothing, as it needs its head named: set --manifest or HEADWATER_MANIFEST",
+    )?)?;
+    // Fails on a mistyped URL or token, before any wait for the ledger.
+    within(patience, client.newest_manifest()).await?;
     let client = &client.for_head(trusted.head_id());
     let change = async |manifest| change_key((client, manifest), args, owner, out).await;
     match owner {

@@ -69,7 +69,7 @@ pub struct Args {
     /// Instead, check the statements in this JSON file, offline.
     #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "addresses_file", "owner"])]
     verify: Option<PathBuf>,
-    /// The head's manifest, from a source that you trust. At a member it is needed unless an address names the head.
+    /// The head's manifest, from a source that you trust. With --own-member, an address that names the head will do.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// The member is your firm's own, so read only the snapshots that it names, and take its word for old balances. With --archive: your firm saved it, so its settlement and the time of that need no ledger.
@@ -161,9 +161,8 @@ async fn source(args: &Args) -> Result<Source> {
         }
         None => {
             ensure!(
-                args.addresses.iter().any(|it| *it != it.plain().into()),
-                "a statement needs its head named: set --manifest or HEADWATER_MANIFEST, or give an \
-                 address as `headwater address` prints it"
+                args.own_member && args.addresses.iter().any(|it| *it != it.plain().into()),
+                "a statement needs its head named: set --manifest or HEADWATER_MANIFEST"
             );
             first
         }

@@ -392,13 +392,26 @@ async fn a_false_page_is_never_given() {
 
 /// A manifest's author can make a second one whose hash starts with the same 8 bytes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: an address stands in for the manifest")]
 async fn no_command_takes_the_members_manifest_by_an_address() {
     let head = Head::start().await;
     let named = head.0.address(member(0)).named(head.manifest().head_id());
-    let command = format!("statement {named} --url {} --token-file token", head.url());
-    match try_run_with(None, &head.0.folder(member(0)), &command) {
-        Ok(_) => panic!("known issue: an address stands in for the manifest"),
-        Err(error) => assert!(error.contains("--manifest"), "{error}"),
+    let (at, payee) = (head.0.folder(member(0)), head.0.address(member(1)));
+    let (at, ledger) = (at.display(), head.0.plan().ledger_url());
+    let node = format!("--url {} --token-file {at}/token --ledger {ledger}", head.url());
+    let run = |command: &str| try_run_with(None, head.0.root(), &format!("{command} {node}"));
+    let payer = format!("--from {named} --key {at}/funds.key");
+    let (statement, pay) = (format!("statement {named}"), format!("pay {payee} 5 {payer}"));
+    for command in [
+        &statement,
+        &pay,
+        &format!("withdraw 5 {payer}"),
+        &format!("deposit 5000 {payer}"),
+        &format!("rekey {named} --no-key --key {at}/funds.key"),
+    ] {
+        let error = run(command).expect_err(command);
+        assert!(error.contains("--manifest"), "{error}");
+    }
+    for command in [statement, pay] {
+        run(&format!("{command} --own-member")).unwrap();
     }
 }

@@ -76,7 +76,8 @@ async fn one_workbook_has_several_accounts_with_true_texts_numbers_and_times() {
         &format!("statement {} {node}", second.named(HeadId([7; 32]))),
         "is for head",
     );
-    let command = format!("statement {first} {second} --out books.xlsx {node}");
+    let command =
+        format!("statement {first} {second} --out books.xlsx --manifest manifest.json {node}");
     let made = std::process::Command::new(BINARY)
         .current_dir(&at)
         .args(command.split(' '))

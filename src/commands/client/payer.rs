@@ -57,7 +57,7 @@ pub struct PayerArgs {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
-    /// The head's manifest. It is needed unless --from names the head.
+    /// The head's manifest. With --own-member, a --from that names the head will do.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// The member is your firm's own. Its lists of entries and of snapshots then need no proof.
@@ -248,13 +248,13 @@ impl PayerArgs {
         }
     }
 
-    /// Fails unless the user has said which head it is. A member could make one up, with keys and
-    /// decimals of its own. A payee could be in league with it, so its address does not count.
+    /// Another firm's member could make a manifest up, with keys and decimals of its own. An address
+    /// has only 8 bytes of the true one's hash, and that one's author can make a second with the same.
     fn require_head(&self) -> Result<()> {
+        let is_named = self.from.is_some_and(|from| from != from.plain().into());
         ensure!(
-            self.manifest.is_some() || self.from.is_some_and(|from| from != from.plain().into()),
-            "this run paid nothing, as it needs its head named: set --manifest or \
-             HEADWATER_MANIFEST, or give --from as `headwater address` prints it"
+            self.manifest.is_some() || (self.own_member && is_named),
+            "this run paid nothing, as it needs its head named: set --manifest or HEADWATER_MANIFEST"
         );
         Ok(())
     }

@@ -31,7 +31,7 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
 ///
 /// If it times out or is interrupted, run the same command again: that cannot deposit twice.
-/// If nothing else names the head, it reads manifest.json in this folder.
+/// With no --manifest, it reads manifest.json in this folder.
 #[derive(clap::Args)]
 #[command(mut_arg("key", |key| key.required(false).required_unless_present("prepare")))]
 pub struct Args {

@@ -100,7 +100,7 @@ pub async fn write(source: &Path, folder: &Path, args: &Args, out: Output) -> Re
         let (code, amount) = (&unit.code, unit.number(total));
         write!(
             text,
-            "{} rows, of {} in all. To restore them, run these with the new owner's key:\n  \
+            "{} rows, of {} in all. To restore them, run these with the new owner's key and the new head's manifest:\n  \
              headwater deposit {amount} --asset {code} --to {carrier} --id {id}\n",
             rows.len(),
             unit.show(total)

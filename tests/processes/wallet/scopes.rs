@@ -57,7 +57,8 @@ async fn an_id_needs_its_head_named() {
         let error = try_run_with(None, folder.path(), &line).unwrap_err();
         assert!(error.contains("needs its head named"), "{error}");
     }
-    desk.run(&format!("pay {payee} 5 --id a --key own.key --from {}", own.named(head))).unwrap();
+    let from = own.named(head);
+    desk.run(&format!("pay {payee} 5 --id a --key own.key --from {from} --own-member")).unwrap();
     assert_eq!(desk.paid().await, 5);
 }
 
