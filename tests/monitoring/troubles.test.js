@@ -135,7 +135,7 @@ test("a node that restarts while the ledger is down blames no firm", async (cont
 });
 
 test("a failing history store and low fuel are in the headline and the row", async (context) => {
-  const { me, members, headwater, overview, reconfigure } = await startHead(context, 2);
+  const { me, members, control, headwater, overview, reconfigure } = await startHead(context, 2);
   const store = inFolder(me, "store");
   mkdirSync(store);
   await reconfigure((config) => `${config}\n[history]\nfolder = "${store}"\n`);
@@ -150,9 +150,7 @@ test("a failing history store and low fuel are in the headline and the row", asy
   await looksWhole(page, "history");
 
   const { fuel } = JSON.parse(await headwater("status", "--json")).ledger;
-  const nearlyAll = String((BigInt(fuel) * 999n) / 1000n);
-  const key = inFolder(me, "fuel.key");
-  await assert.rejects(headwater("deposit", nearlyAll, "--key", key, "--timeout", "3"));
+  await control("set", "--min-fee", fuel);
   await sees(page, "#headline", /: fuel is low/);
   await sees(page, "#explanation", /on the main ledger, at hw1\w+\./);
   await sees(all, "tr[data-tone=bad]", "fuel is low");

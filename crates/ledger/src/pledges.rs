@@ -1,4 +1,4 @@
-//! Keys that their holder has set aside for a head's next manifest.
+//! Keys that their holder has set aside for a head's next manifest, or until then for its watchtower.
 //!
 //! Any head can put a firm's card into a manifest, so only the keys' own word shows which head they
 //! are to serve. No block has it, and no rule of the contract reads it.
@@ -66,9 +66,13 @@ fn digest(ledger: LedgerId, head: HeadId, edition: u32, keys: [PublicKey; 2]) ->
 
 impl Pledge {
     pub fn new(next: &Manifest, secrets: [&SecretKey; 2]) -> Self {
-        let (head, edition, keys) =
-            (next.head_id(), next.edition(), secrets.map(SecretKey::public));
-        let digest = digest(next.ledger, head, edition, keys);
+        Self::until(next, next.edition(), secrets)
+    }
+
+    /// It lasts until the head of `manifest` reaches `edition`, or ends.
+    pub fn until(manifest: &Manifest, edition: u32, secrets: [&SecretKey; 2]) -> Self {
+        let (head, keys) = (manifest.head_id(), secrets.map(SecretKey::public));
+        let digest = digest(manifest.ledger, head, edition, keys);
         Self {
             head,
             edition,

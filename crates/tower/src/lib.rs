@@ -5,6 +5,7 @@ mod early_guard;
 mod exit;
 mod follow;
 mod known;
+mod pledging;
 mod routes;
 mod sentry;
 mod tower;

@@ -20,9 +20,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::follow::{Leaving, keep_guard};
-use crate::routes;
 use crate::sentry::Sentry;
 use crate::vault::Folder;
+use crate::{pledging, routes};
 
 const MAX_CONNECTIONS: u16 = 256;
 /// The kit is a convenience for people, and stays off the path of a hold.
@@ -48,6 +48,7 @@ pub struct Tower {
     token: watch::Receiver<Option<Token>>,
     views: Views,
     guard: Guard,
+    fuel_key: SecretKey,
     kit_path: PathBuf,
     staging: Arc<Staging>,
 }
@@ -73,6 +74,7 @@ impl Tower {
             token,
             views: views.with_lease_file(lease_file),
             guard: Guard::new(manifest, fuel_key.clone(), None),
+            fuel_key: fuel_key.clone(),
             kit_path: data.join(KIT_FILE),
             sentry,
             staging: Staging::start(
@@ -90,7 +92,9 @@ impl Tower {
 
     /// Returns the program that is to take its place, if that is why it stopped.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<Option<Image>> {
-        let Self { sentry, listener, token, mut views, guard, kit_path, staging } = self;
+        let Self { sentry, listener, token, mut views, guard, fuel_key, kit_path, staging } = self;
+        let (ledger, given) = (views.client().clone(), sentry.manifest());
+        let (pledge, due_pledge) = watch::channel(None);
         let (duty, last_duty) = watch::channel(None);
         tokio::spawn(
             staging.clone().serve_probation(move || std::future::ready(*last_duty.borrow())),
@@ -102,6 +106,7 @@ impl Tower {
                 is_closing: view.shows_close() && view.final_certificate().is_none(),
             }));
             sentry.on_view(view, guard, lookout);
+            pledge.send_replace(pledging::due(view, sentry.best().borrow().as_deref(), &given));
             ControlFlow::Continue(())
         };
         let router = routes::router(sentry.clone(), token, staging.clone());
@@ -112,6 +117,7 @@ impl Tower {
             _ = async {
                 tokio::join!(keep_folder_current(&sentry, &kit), take_up_kit(&sentry, &kit.path))
             } => {}
+            () = pledging::keep_pledged((&ledger, &given, &fuel_key), due_pledge) => {}
             program = staging.successor() => return Ok(Some(program)),
             () = keep_guard(&mut views, guard, sentry.best(), &never_leaving, at_view) => {}
         }

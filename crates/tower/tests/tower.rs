@@ -408,15 +408,33 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
     tokio::select! { ended = exit.run(best, |_| {}) => panic!("{ended:?}"), () = ledger_does => {} }
 }
 
-/// `ledger pay` refuses only the keys that the ledger lists.
+/// Commands refuse only the keys that the ledger lists.
 #[tokio::test]
-#[should_panic(expected = "known issue: a payment can empty a watchtower's fuel key")]
-async fn the_ledger_lists_a_running_watchtowers_fuel_key() {
-    let stage = Stage::new().await;
-    let tower = stage.start_tower(None).await;
-    let key = tower.status().await.fuel_key.unwrap();
-    let served = stage.ledger.heads_served_by(key).await.unwrap();
-    assert_eq!(served, [stage.head.id], "known issue: a payment can empty a watchtower's fuel key");
+async fn the_ledger_lists_a_watchtowers_fuel_key_until_its_firm_has_left() {
+    let mut stage = Stage::new().await;
+    let (tower, ledger) = (stage.start_tower(None).await, stage.ledger.clone());
+    let (key, id) = (tower.status().await.fuel_key.unwrap(), stage.head.id);
+    let is_listed = async || ledger.heads_served_by(key).await.unwrap() == [id];
+    until(&is_listed).await;
+    tower.supply(&stage.newest).await;
+    for has_left in [false, true] {
+        let mut next = stage.head.manifest.amended();
+        next.terms.window_blocks += 1;
+        stage.head.certify_at(Some(headwater_format::Changing::Announcing { next: next.hash() }));
+        let sync = stage.head.absorb(&[]);
+        stage.post(sync).await;
+        stage.post(Operation::Amend { manifest: next.alone() }).await;
+        let first = stage.head.turn(next, stage.head.members.clone());
+        if !has_left {
+            tower.supply(&first).await;
+        }
+        let sync = stage.head.absorb(&[]);
+        stage.post(sync).await;
+        stage.admin.mine(10).await.unwrap();
+        let height = ledger.info().await.unwrap().height;
+        until(async || tower.status().await.ledger_height == Some(height)).await;
+        until(async || is_listed().await != has_left).await;
+    }
 }
 
 #[tokio::test]

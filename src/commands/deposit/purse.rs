@@ -16,6 +16,7 @@ use headwater_ledger_net::{
 use headwater_wallet::Verifier;
 use tokio::time::{Duration, sleep};
 
+use crate::commands::ledger_payment::require_no_head;
 use crate::commands::prepared::add_witness;
 use crate::output::Output;
 
@@ -115,6 +116,9 @@ impl Purse {
             !manifest.has_paid_out(&entry.address.owner),
             "a stay has paid that address's owner out, and the head takes no deposit for it"
         );
+        if self.address == Address::owner_only(self.address.owner) {
+            require_no_head(self.ledger(), self.address.owner).await?;
+        }
         // The account's key may be replaced by then, and would still spend on the main ledger.
         let refund = Address::owner_only(self.address.owner);
         let deposit = Deposit { head: manifest.life(), entries: vec![entry], refund, deadline };

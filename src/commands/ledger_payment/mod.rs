@@ -23,6 +23,7 @@ use super::prepared::{Prepared, Purpose};
 use crate::output::Output;
 use order::{Order, Paid};
 
+pub use old_fuel::require_no_head;
 pub use order::mark_of_id;
 
 const RUN_AGAIN: &str = "run the same command again, which cannot pay twice";
@@ -139,7 +140,7 @@ impl Args {
         let paid = if self.old_fuel {
             let [to] = payees[..] else { bail!("--old-fuel pays one address") };
             let served = manifest()?;
-            // Only the operator's word ties a watchtower's key to a head, so a slip must not pass.
+            // A watchtower's pledge lapses if it is away at an amendment, so a slip must not pass.
             let beside = self.key.as_ref().map(|it| it.with_file_name("manifest.json"));
             if let Some(beside) = beside.filter(|it| it.exists()) {
                 ensure!(

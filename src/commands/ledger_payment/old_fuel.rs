@@ -7,7 +7,7 @@ use headwater_ledger_net::{LedgerClient, Views};
 
 use crate::output::Output;
 
-/// The ledger knows members' keys, and those that are pledged. It does not know a watchtower's.
+/// The ledger knows members' keys, and those that are pledged, as a watchtower's is.
 pub async fn require_no_head(ledger: &LedgerClient, key: PublicKey) -> Result<()> {
     require_none(&ledger.heads_served_by(key).await?)
 }

@@ -209,6 +209,10 @@ async fn fuel_comes_back_only_once_its_head_has_settled_for_good() {
     let part = payer.pay(&format!("5 --id part --key {}", fuel_key.display()));
     assert_fails(root, &members, "still guards the head");
     assert_fails(root, &part, "still guards the head");
+    let (url, ledger) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let deposit = format!("deposit 5000 --key fuel.key --url {url} --token-file token");
+    let deposit = format!("{deposit} --ledger {ledger}");
+    assert_fails(&net.folder(member(0)), &deposit, "still guards the head");
     assert_fails(root, &towers, "a watchtower with this key may still guard it");
 
     let mut unopened = net.plan().manifests[0].clone();
