@@ -11,6 +11,7 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::deposit::tag_of_id;
 use super::ledger_payment::mark_of_id;
 use super::rekey::is_body_of;
 use crate::output::Output;
@@ -34,7 +35,7 @@ pub struct Prepared {
     /// For a payment, or a revocation, which is the last transfer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ledger: Option<LedgerId>,
-    /// For a payment.
+    /// For a payment, or a deposit that has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id: Option<String>,
     /// For a deposit of another asset than the coin, or after a stay. It has the code and the
@@ -56,6 +57,8 @@ pub enum Purpose<'a> {
     Revocation(Revocation<'a>),
     Deposit {
         deposit: &'a Deposit,
+        /// None unless the signature covers its tag.
+        id: Option<&'a str>,
         entry: Entry,
         transfer: &'a Transfer,
     },
@@ -94,6 +97,10 @@ impl Prepared {
         Self { ledger: Some(ledger), id: Some(id.into()), ..plain }
     }
 
+    pub fn under_id(self, id: Option<&str>) -> Self {
+        Self { id: id.map(Into::into), ..self }
+    }
+
     pub fn after_rekeys(self, rekeys: u32) -> Self {
         Self { rekeys: Some(rekeys), ..self }
     }
@@ -118,9 +125,10 @@ impl Prepared {
     /// Writes the file, unless it has these transfers already, and says what to do with it.
     pub fn hand_over(&self, path: &Path, out: Output) -> Result<()> {
         match Self::read(path).ok().filter(|earlier| earlier.bodies().eq(self.bodies())) {
-            Some(earlier) if earlier.former_tags == self.former_tags => {}
+            Some(it) if it.former_tags == self.former_tags && it.id == self.id => {}
             Some(earlier) => {
-                Self { former_tags: self.former_tags.clone(), ..earlier }.replace(path)?
+                let (former_tags, id) = (self.former_tags.clone(), self.id.clone());
+                Self { former_tags, id, ..earlier }.replace(path)?
             }
             None => write_new(path, pretty_json(self), Readers::Anyone)?,
         }
@@ -142,7 +150,8 @@ impl Prepared {
             && let [entry] = deposit.entries[..]
             && transfer.body.outputs.len() <= 1 + usize::from(!entry.asset.is_coin())
         {
-            return Ok(Purpose::Deposit { deposit, entry, transfer });
+            let id = self.id_of_deposit(deposit, transfer)?;
+            return Ok(Purpose::Deposit { deposit, id, entry, transfer });
         }
         // With no fee a head could take it, and another reference could pass for the mark of a move.
         // Another address of the same key would give the id another mark.
@@ -150,7 +159,11 @@ impl Prepared {
             && self.from == Address::owner_only(self.from.owner)
             && transfer.payment_tag() == Some(mark_of_id(ledger, self.from, id).tag())
             && transfer.body.fee > 0
-            && transfer.body.outputs.iter().rev().skip(1).all(|it| it.reference.is_empty())
+            && let [others @ .., _] = &transfer.body.outputs[..]
+            && let is_named = transfer.named_ledger() == Some(ledger)
+            && others.iter().skip(is_named.into()).all(|it| it.reference.is_empty())
+            // Once it is signed, nobody can change its ledger.
+            && (is_named || self.is_signed())
         {
             return Ok(Purpose::Payment { ledger, id, transfer });
         }
@@ -170,6 +183,19 @@ impl Prepared {
         bail!(
             "the file is neither one deposit nor one change of key, nor one payment: prepare it again"
         )
+    }
+
+    /// Fails if the deposit is signed under another tag than that of the file's id.
+    fn id_of_deposit(&self, deposit: &Deposit, transfer: &Transfer) -> Result<Option<&str>> {
+        let Some((id, tag)) = self.id.as_deref().zip(transfer.named_tag()) else { return Ok(None) };
+        let head = self.manifest_of_life(deposit.head).map_or(deposit.head, Manifest::head_id);
+        // The ledger looks for a twin under the refund's address.
+        ensure!(
+            tag == tag_of_id(head, self.from, id)
+                && deposit.refund == Address::owner_only(self.from.owner),
+            "the deposit is not the one for the file's id: prepare it again"
+        );
+        Ok(Some(id))
     }
 
     pub fn revocation(&self) -> Option<Revocation<'_>> {
@@ -218,7 +244,9 @@ mod tests {
         let other = Address { account: Some(SecretKey::generate().public()), ..own };
         let is_payment = |from| {
             let reference = mark_of_id(LedgerId::default(), from, "id").reference();
-            let outputs = vec![Output { reference, ..Output::new(5, own) }];
+            let mut outputs =
+                vec![Output::new(5, own), Output { reference, ..Output::new(5, own) }];
+            outputs[0].name_ledger(LedgerId::default());
             let body = Body { fee: 1, ..Body::new(vec![EntryId::default()], outputs) };
             Prepared::paying((LedgerId::default(), from, "id"), body.sign([])).purpose().is_ok()
         };

@@ -98,7 +98,7 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
                 rekey::finish(rekey, record, args.only.is_none().then_some(rest), out).await
             })
         }
-        (Purpose::Deposit { deposit, entry, transfer }, None) => {
+        (Purpose::Deposit { deposit, entry, transfer, .. }, None) => {
             let client = args.node.client()?;
             super::block_on(naming_stalls(&client, out, async {
                 let (first, client) =

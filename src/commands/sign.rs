@@ -99,7 +99,7 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             }
             Ok((text, Venue::Head))
         }
-        Purpose::Deposit { deposit, entry, transfer } => {
+        Purpose::Deposit { deposit, id, entry, transfer } => {
             let (body, life) = (&transfer.body, fingerprint(deposit.head));
             let head = match prepared.manifest_of_life(deposit.head) {
                 Some(it) if !it.is_of_first_life() => {
@@ -111,6 +111,10 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
             let show = |it: Entry| prepared.unit(deposit.head, it.asset).show(it.amount);
             let mut text = format!("deposit {} into the head {head}\n", show(entry));
             writeln!(text, "credit it to {}", keys(entry.address))?;
+            match id {
+                Some(id) => writeln!(text, "once for the id {id:?} of {}", keys(prepared.from))?,
+                None => writeln!(text, "this signs NO id, so it can add to any earlier deposit")?,
+            }
             for change in &body.outputs {
                 writeln!(
                     text,

@@ -1,9 +1,10 @@
 //! The tag of a deposit, or of a payment on the main ledger, stands for the id that its payer chose.
 
-use crate::{Hash, Operation, Output, PublicKey, Transfer, hash_of};
+use crate::{Hash, LedgerId, Operation, Output, PublicKey, Transfer, hash_of};
 
 const PREFIX: &[u8] = b"tag:";
 const PAYMENT_PREFIX: &[u8] = b"pay:";
+const LEDGER_PREFIX: &[u8] = b"led:";
 
 /// What the last output of a payment says of its id.
 #[derive(Debug, Clone, Copy)]
@@ -25,6 +26,12 @@ impl Output {
     pub fn name_tag(&mut self, tag: PublicKey) {
         self.reference = [PREFIX, &tag.0].concat();
     }
+
+    /// For a payment's first output. An offline signer cannot tell which ledger the inputs are on,
+    /// and the mark of another would pay the id again.
+    pub fn name_ledger(&mut self, ledger: LedgerId) {
+        self.reference = [LEDGER_PREFIX, &ledger.0].concat();
+    }
 }
 
 impl Transfer {
@@ -39,6 +46,12 @@ impl Transfer {
         let last = self.body.outputs.last().filter(|_| self.body.operation.is_none())?;
         let mark = last.reference.strip_prefix(PAYMENT_PREFIX)?.try_into().ok()?;
         Some(PaymentMark(Hash(mark)).tag())
+    }
+
+    /// The only ledger that takes this payment, if it names one.
+    pub fn named_ledger(&self) -> Option<LedgerId> {
+        let first = self.body.outputs.first().filter(|_| self.payment_tag().is_some())?;
+        first.reference.strip_prefix(LEDGER_PREFIX)?.try_into().ok().map(LedgerId)
     }
 
     pub fn named_tag(&self) -> Option<PublicKey> {

@@ -223,6 +223,9 @@ impl Service {
         verified: Verified,
         former_tags: &[Tag],
     ) -> Result<Result<Offered, OfferError>, Failure> {
+        if let Err(refusal) = self.read(|ledger| ledger.check_named_ledger(&verified))? {
+            return Ok(Err(refusal));
+        }
         let record = encode(&Record::Offered(verified.transfer().clone()));
         let (mut durable, tags, twins) = loop {
             let (tags, old) =

@@ -47,7 +47,7 @@ pub enum Violation {
     Manifest(String),
     #[error(transparent)]
     Certificate(#[from] BadCertificate),
-    #[error("the manifest is for another ledger")]
+    #[error("it is for another main ledger")]
     OtherLedger,
     #[error("a head opens with its certificate 0")]
     NotFirstHeader,

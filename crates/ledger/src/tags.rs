@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::archive::{Key, Retired};
 use crate::state::DepositRecord;
-use crate::{Block, DepositState, Included, Ledger, OfferError, Rules, Verified};
+use crate::{Block, DepositState, Included, Ledger, OfferError, Rules, Verified, Violation};
 
 /// A payer, and its tag.
 pub type Tag = (Address, PublicKey);
@@ -139,6 +139,12 @@ impl Ledger {
         let mut tagged = old.iter().cloned().chain(recent);
         let twin = tagged.find(|other| !excludes(other) && self.may_take_effect(other));
         twin.map_or(Ok(()), |twin| Err(OfferError::TagUsed { by: twin.id() }))
+    }
+
+    /// Only for new offers, as a journal may have any reference from before this rule.
+    pub fn check_named_ledger(&self, verified: &Verified) -> Result<(), OfferError> {
+        let is_own = verified.transfer().named_ledger().is_none_or(|it| it == self.id());
+        if is_own { Ok(()) } else { Err(Violation::OtherLedger.into()) }
     }
 
     /// For a payment that a rollback brings. The ledger may have forgotten it once, and have taken

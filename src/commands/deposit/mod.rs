@@ -8,7 +8,8 @@ use headwater_client::MOST_BLOCKS_AHEAD;
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, Asset, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
+    Address, Asset, DepositId, Entry, HeadAddress, HeadId, HeadView, Manifest, PublicKey,
+    SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
@@ -77,6 +78,10 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
             (None, None) => deposit(&args, out).await,
         }
     })
+}
+
+pub fn tag_of_id(head: HeadId, payer: Address, id: &str) -> PublicKey {
+    Purse::tag(head, payer, id).public()
 }
 
 /// A deposit names one life, and so does not follow the head into a later one.
@@ -341,7 +346,8 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             draft
         }
     };
-    let mut prepared = Prepared::new(order.manifest.head_id(), from, vec![transfer]);
+    let mut prepared =
+        Prepared::new(order.manifest.head_id(), from, vec![transfer]).under_id(args.payer.id());
     prepared.former_tags.clone_from(&purse.former_tags);
     let begun = order.manifest.stays().next_back().map(|it| order.manifest.through(it.0.edition()));
     prepared.manifest = begun.or((!order.entry.asset.is_coin()).then(|| order.manifest.clone()));

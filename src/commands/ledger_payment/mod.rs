@@ -108,7 +108,7 @@ pub async fn send(
     out: Output,
 ) -> Result<()> {
     let paid = Paid::Entries(order::payees(transfer, from));
-    let order = Order { ledger: ledger_id, from, id: id.into(), paid, fee: None };
+    let order = Order { ledger: ledger_id, from, id: id.into(), paid, fee: None, is_offline: true };
     within(timeout, pay(&order, Source::Signed(transfer), ledger, out)).await
 }
 
@@ -176,7 +176,8 @@ impl Args {
             };
             Paid::Entries(payees.iter().flat_map(entries).collect())
         };
-        Ok(Order { ledger: ledger_id, from, id: self.id.clone(), paid, fee: self.fee })
+        let (id, is_offline) = (self.id.clone(), self.prepare.is_some());
+        Ok(Order { ledger: ledger_id, from, id, paid, fee: self.fee, is_offline })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Order {
     pub id: String,
     pub paid: Paid,
     pub fee: Option<u64>,
+    /// It then names its ledger, which takes an output beside the one with the mark.
+    pub is_offline: bool,
 }
 
 pub enum Paid {
@@ -68,7 +70,7 @@ impl Order {
             && match &self.paid {
                 Paid::Entries(entries) => payees(transfer, self.from) == *entries,
                 Paid::OldFuel { to, .. } => matches!(
-                    &transfer.body.outputs[..],
+                    &payees(transfer, self.from)[..],
                     [only] if only.address == *to && only.asset.is_coin()
                 ),
             }
@@ -112,6 +114,9 @@ impl Order {
         };
         body.valid_until = Some(view.tip.height + blocks);
         body.outputs.last_mut().expect("an order has a payee").reference = self.mark().reference();
+        if self.is_offline {
+            body.outputs[0].name_ledger(self.ledger);
+        }
         // The shape is the same whichever key signs.
         let sample = body.sign([&SecretKey::generate()]);
         check_shape(&sample, Venue::MainLedger).context("the main ledger takes no such payment")?;
@@ -134,10 +139,16 @@ impl Order {
         for (asset, needed) in needs {
             let coins = self.coins(asset, ledger).await?;
             let has = total(&coins);
-            let Some(coins) = select_coins(coins, needed) else {
+            let needs_change = self.is_offline && asset.is_coin() && entries.len() == 1;
+            let least = needed + u128::from(needs_change);
+            let Some(coins) = select_coins(coins, least) else {
                 let unit = unit_of(asset, &ledger.units().await?);
-                let (from, has, needed) = (self.from, unit.show(has), unit.show(needed));
-                let with_fee = if asset.is_coin() { " with the fee" } else { "" };
+                let (from, has, needed) = (self.from, unit.show(has), unit.show(least));
+                let with_fee = match (asset.is_coin(), needs_change) {
+                    (true, true) => " with the fee, and 1 that a prepared payment leaves as change",
+                    (true, false) => " with the fee",
+                    (false, _) => "",
+                };
                 bail!("{from} has {has} on the main ledger, and needs {needed}{with_fee}");
             };
             body.inputs.extend(coins.iter().map(|it| it.id));
@@ -153,9 +164,13 @@ impl Order {
         coins.truncate(MAX_INPUTS);
         let has = u64::try_from(total(&coins))?;
         let fee = self.fee(view, Some(has.into()));
-        ensure!(has > fee, "{} has only {has} on the main ledger, and the fee is {fee}", self.from);
+        let (from, change) = (self.from, u64::from(self.is_offline));
+        let paid = has.saturating_sub(fee).saturating_sub(change);
+        ensure!(paid > 0, "{from} has only {has} on the main ledger, and the fee is {fee}");
         let inputs = coins.iter().map(|it| it.id).collect();
-        Ok(Body { fee, ..Body::new(inputs, vec![Output::new(has - fee, to)]) })
+        let outputs = [Output::new(paid, to), Output::new(change, from)];
+        let outputs = outputs.into_iter().filter(|it| it.amount > 0).collect();
+        Ok(Body { fee, ..Body::new(inputs, outputs) })
     }
 
     /// Nothing prices another asset in the coin. With no fee, a head could take the same bytes.

@@ -109,6 +109,15 @@ async fn a_deposit_is_signed_offline_and_made_once_for_its_id() {
     let shown = sign(&folder, "1.json");
     let head = headwater_files::fingerprint(net.plan().manifests[0].head_id());
     assert!(shown.starts_with(&format!("deposit 5000 into the head {head}\ncredit it to {desk}")));
+    assert!(shown.contains(&format!("once for the id \"a\" of {funds}")), "{shown}");
+    let mut changed: serde_json::Value =
+        headwater_files::read_json(&folder.join("1.json")).unwrap();
+    changed["id"] = "b".into();
+    std::fs::write(folder.join("changed.json"), changed.to_string()).unwrap();
+    assert_fails(&folder, "sign changed.json --key funds.key --yes", "prepare it again");
+    changed["id"].take();
+    std::fs::write(folder.join("changed.json"), changed.to_string()).unwrap();
+    assert!(sign(&folder, "changed.json").contains("NO id"));
     run(&folder, &prepare("a", "1.json"));
     assert_fails(&folder, &format!("{} --timeout 0", send("1.json")), "still under way");
     let first = run(&folder, &send("1.json"));

@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::ensure;
 use headwater_devnet::{Plan, Process, wait_for};
 use headwater_files::{read_json, read_key, write_key, write_manifest};
-use headwater_format::{Address, Asset, Entry, SecretKey};
+use headwater_format::{
+    Address, Asset, Entry, LedgerId, PaymentMark, SecretKey, Transfer, hash_of,
+};
 use headwater_guard::fuel_plan;
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, ConfigChange, Erased, LedgerClient, Rollback};
 use serde_json::{Value, json};
@@ -185,6 +187,34 @@ async fn an_offline_key_signs_what_it_is_shown_and_each_id_is_paid_once() {
     assert_fails(root, &payer.send("late.json"), "has expired");
     plan.reverse();
     assert_eq!(payer.received().await, plan);
+}
+
+#[tokio::test]
+async fn a_file_with_another_ledgers_mark_does_not_pay_its_id_again() {
+    let payer = Payer::with_no_head(100).await;
+    let (root, other) = (payer.root(), LedgerId([7; 32]));
+    run(root, &payer.pay("70 --id a --key own.key"));
+    run(root, &payer.pay(&format!("70 --id b --from {} --prepare b.json", payer.from)));
+    let mut file: Value = read_json(&root.join("b.json")).unwrap();
+    (file["id"], file["ledger"]) = (json!("a"), json!(other));
+    let mut transfer: Transfer = serde_json::from_value(file["transfers"][0].take()).unwrap();
+    let mark = PaymentMark(hash_of("payment id", &(other, payer.from, "a")));
+    transfer.body.outputs[1].reference = mark.reference();
+    let (own, mut signed) = (transfer.body.outputs[0].reference.clone(), 0);
+    transfer.body.outputs[0].name_ledger(other);
+    for reference in [transfer.body.outputs[0].reference.clone(), own, Vec::new()] {
+        transfer.body.outputs[0].reference = reference;
+        file["transfers"][0] = json!(transfer);
+        fs::write(root.join("a.json"), file.to_string()).unwrap();
+        if try_run(root, "sign a.json --key own.key --yes").is_ok() {
+            let mut file: Value = read_json(&root.join("a.json")).unwrap();
+            let transfer = serde_json::from_value(file["transfers"][0].take()).unwrap();
+            let refusal = payer.ledger.offer(&transfer).await.expect_err("it pays the id again");
+            assert!(refusal.to_string().contains("another main ledger"), "{refusal}");
+            signed += 1;
+        }
+    }
+    assert_eq!(signed, 1);
 }
 
 #[tokio::test]
