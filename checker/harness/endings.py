@@ -193,7 +193,7 @@ class Ending:
             await node.stop()
         await self._stop_the_clock()
         command.command = [self.cluster.binary, "exit", *map(str, kits), "--yes", "--ledger", self.ledger.url]
-        command.command += ["--key", f"{home}/head.key", "--fuel-key", f"{home}/fuel.key"]
+        command.command += ["--key", f"{home}/head.key", "--fuel-key", f"{home}/fuel.key", "--least-snapshot=0"]
         await command.start()
 
     async def cooperative(self) -> None:

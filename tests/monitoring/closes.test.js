@@ -12,7 +12,7 @@ async function payAndVanish({ me, members: [, payer], as, kill }) {
   const [kit, file] = [await read(payer, "exit-kit"), inFolder(payer, "old-kit.json")];
   writeFileSync(file, JSON.stringify(kit));
   const keys = ["--key", payer.key_file, "--fuel-key", inFolder(payer, "fuel.key")];
-  const exit = () => as(payer)("exit", file, ...keys, "--yes");
+  const exit = () => as(payer)("exit", file, ...keys, "--yes", "--least-snapshot", "0");
   await as(payer)("pay", me.address, "4000");
   await kill(payer);
   return { exit, old: kit.certificate.header.number };

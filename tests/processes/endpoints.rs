@@ -257,6 +257,8 @@ async fn a_deposit_and_an_exit_outlast_another_ledger_at_their_url() -> Result<(
     assert_eq!(net.balance(member(0)).await?, DEPOSIT + 1000);
 
     net.client(member(0))?.exit_kit().await?.write(&folder.join("kit.json"))?;
-    let exit = format!("exit {at}/kit.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes");
+    let exit = format!(
+        "exit {at}/kit.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --least-snapshot 0"
+    );
     outlast(&format!("{exit} --ledger {}", relay.url), "blocks to go", "exit.log").await
 }

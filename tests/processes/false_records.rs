@@ -150,7 +150,12 @@ async fn the_ledger_is_asked_about_a_settlement_of_which_the_member_says_nothing
     let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
     let (head, ledger) = (manifest.head_id(), format!("--ledger {}", net.plan().ledger_url()));
     ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
-    run(&at, &format!("exit kit.json --key head.key --fuel-key fuel.key --yes {ledger}"));
+    run(
+        &at,
+        &format!(
+            "exit kit.json --key head.key --fuel-key fuel.key --yes --least-snapshot 0 {ledger}"
+        ),
+    );
     assert!(net.ledger_client().settled_header(head).await.unwrap().is_some());
 
     net.member(member(1)).start().unwrap();

@@ -126,7 +126,7 @@ async fn a_contest_gets_out_on_the_last_connection() -> Result<()> {
     gateway.send_replace(Passes::OnlyThePoll);
     let (at, url) = (folder.display(), net.plan().ledger_url());
     let exit = format!(
-        "exit {}/stale.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --ledger {url}",
+        "exit {}/stale.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --least-snapshot 0 --ledger {url}",
         kit.path().display()
     );
     let _exit = background(&exit.split_whitespace().collect::<Vec<_>>(), &folder.join("exit.log"));

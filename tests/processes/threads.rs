@@ -65,7 +65,7 @@ async fn head_and_exit() -> (Net, Process) {
     std::fs::write(data.join(UNREAD_KIT_FILE), "damaged").unwrap();
     let (at, ledger) = (folder.display(), net.plan().ledger_url());
     let arguments = format!(
-        "exit {} --key {at}/funds.key --fuel-key {at}/fuel.key --ledger {ledger} --yes",
+        "exit {} --key {at}/funds.key --fuel-key {at}/fuel.key --ledger {ledger} --yes --least-snapshot 0",
         data.join(KIT_FILE).display()
     );
     let arguments = arguments.split(' ').map(Into::into).collect();

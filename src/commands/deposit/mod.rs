@@ -22,7 +22,7 @@ use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{Own, Purse, check_same_order, describe, lost_to_like_deposit};
 
-pub use purse::{VALID_BLOCKS, bid, has_expired};
+pub use purse::{VALID_BLOCKS, bid, has_expired, sane_fee};
 
 const DEADLINE_BLOCKS: u32 = 60;
 /// For a failure that shows nothing of earlier runs.

@@ -122,8 +122,12 @@ impl Purse {
         // The account's key may be replaced by then, and would still spend on the main ledger.
         let refund = Address::owner_only(self.address.owner);
         let deposit = Deposit { head: manifest.life(), entries: vec![entry], refund, deadline };
-        let fee =
-            self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));
+        let most = manifest.terms.dispute_fee;
+        let worth = if entry.asset.is_coin() { entry.amount } else { most };
+        let fee = match self.fee {
+            Some(fee) => sane_fee(fee, worth.into(), view)?,
+            None => bid(view, worth.min(most)),
+        };
         let mut body = self.body(Operation::Deposit(deposit), fee, valid_until, view).await?;
         // With no tag of its own, a stranger's copy of it could bear that of any id.
         let tag = id.map_or_else(SecretKey::generate, |id| Self::tag(head, self.address, id));
@@ -542,6 +546,19 @@ fn worth_in_fees(deposit: &Deposit) -> u64 {
 pub fn bid(view: &HeadView, limit: u64) -> u64 {
     let outbid = view.crowded_out_fee.saturating_add(1);
     if outbid < limit { outbid.max(view.min_fee) } else { view.min_fee }
+}
+
+/// A fee that was given may be a slip, unless it is within what the transfer is `worth` or what a
+/// place in a block takes.
+pub fn sane_fee(fee: u64, worth: u128, view: &HeadView) -> Result<u64> {
+    let needed = view.crowded_out_fee.saturating_add(1).max(view.min_fee);
+    let most = worth.max(2 * u128::from(needed));
+    ensure!(
+        u128::from(fee) <= most,
+        "--fee may be at most {most}: a fee of {fee} is out of proportion to the amount, and the \
+         last block needed {needed}"
+    );
+    Ok(fee)
 }
 
 pub fn has_expired(transfer: &Transfer, view: &HeadView) -> bool {

@@ -40,9 +40,9 @@ pub struct Args {
     /// A watchtower to ask, likewise. May be repeated.
     #[arg(long, value_name = "URL,TOKEN_FILE[,CA_FILE]")]
     ask_tower: Vec<Contact>,
-    /// A snapshot that you know was saved. Close on no earlier one, and fail if the head settles on one.
-    #[arg(long, value_name = "NUMBER", default_value_t = 0, hide_default_value = true)]
-    least_snapshot: u64,
+    /// The last snapshot that you know was saved, which a close needs. Close on no earlier one, and fail if the head settles on one.
+    #[arg(long, value_name = "NUMBER")]
+    least_snapshot: Option<u64>,
     /// Send nothing: show the snapshot, the amount and the blocks to wait.
     #[arg(long)]
     dry_run: bool,
@@ -69,8 +69,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             ledger.info().await?;
         }
         let exit = Exit::new(ledger, search.manifest.clone(), key, fuel_key).await?;
+        // Only the operator can know that a kit is not old.
+        let may_close = args.yes && args.least_snapshot.is_some();
+        let least_snapshot = args.least_snapshot.unwrap_or(0);
         let exit =
-            if args.yes { exit.closing_from(args.least_snapshot) } else { exit.without_closing() };
+            if may_close { exit.closing_from(least_snapshot) } else { exit.without_closing() };
         let known = exit.manifest();
         // A file that could not be read may be read later, and is then as good as a source.
         let expects_higher = search.has_sources() || !unread.is_empty();
@@ -83,11 +86,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let plan = plan(&forecast, &warnings);
         let is_recent_enough = || {
             ensure!(
-                forecast.snapshot >= args.least_snapshot,
+                forecast.snapshot >= least_snapshot,
                 "the newest snapshot that can be used is {}, which is below --least-snapshot {}: \
                  add a newer kit, --ask-node or --ask-tower",
                 forecast.snapshot,
-                args.least_snapshot
+                least_snapshot
             );
             Ok(())
         };
@@ -104,6 +107,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 args.yes,
                 "this closes the head for every member, for good: add --yes to go ahead"
             );
+            ensure!(
+                may_close,
+                "nothing was done: a close on snapshot {} loses any later payments. Give the last \
+                 snapshot that your books or a wallet show as --least-snapshot, or 0 to take that risk",
+                forecast.snapshot
+            );
         }
         let (mut reported, tip) = (None, watch::Sender::new(forecast.clone()));
         let report = |now: &Forecast| {
@@ -115,9 +124,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     "the head is {}; {} blocks to go",
                     now.phase, now.blocks_until_final
                 ));
-                let advice = match now.snapshot < args.least_snapshot {
+                let advice = match now.snapshot < least_snapshot {
                     true => Some("The newest snapshot that can be used is below --least-snapshot"),
-                    false => (!args.yes).then_some("To close the head, run this with --yes"),
+                    false => (!may_close)
+                        .then_some("To close the head, run this with --yes and --least-snapshot"),
                 };
                 if let Some(advice) = advice.filter(|_| now.steps.contains(&Step::Close)) {
                     out.progress(format_args!(
@@ -133,7 +143,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             paid = exit.run(search.subscribe(), report) => paid?,
             never = search.keep_asking(&known, tip.subscribe()) => never,
         };
-        let passed_over = passed_over(&paid, &search.best(), args.least_snapshot);
+        let passed_over = passed_over(&paid, &search.best(), least_snapshot);
         troubles.extend(unproven(&paid.on_ledger));
         print_payout(&paid, passed_over, &troubles, out);
         match passed_over {

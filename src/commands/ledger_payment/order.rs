@@ -13,7 +13,7 @@ use headwater_format::{
 use headwater_ledger_net::{LedgerClient, TransferStatus};
 
 use super::old_fuel;
-use crate::commands::deposit::{bid, has_expired};
+use crate::commands::deposit::{bid, has_expired, sane_fee};
 
 /// Unasked, a payment bids less than its amount over this.
 const FEE_SHARE: u128 = 10;
@@ -131,7 +131,7 @@ impl Order {
     ) -> Result<Body> {
         let mut needs: BTreeMap<Asset, u128> = BTreeMap::new();
         entries.iter().for_each(|it| *needs.entry(it.asset).or_default() += u128::from(it.amount));
-        let fee = self.fee(view, needs.get(&Asset::COIN).copied());
+        let fee = self.fee(view, needs.get(&Asset::COIN).copied())?;
         *needs.entry(Asset::COIN).or_default() += u128::from(fee);
         let output = |it: Entry| Output { asset: it.asset, ..Output::new(it.amount, it.address) };
         let outputs = entries.iter().copied().map(output).collect();
@@ -163,7 +163,7 @@ impl Order {
         let mut coins = self.coins(Asset::COIN, ledger).await?;
         coins.truncate(MAX_INPUTS);
         let has = u64::try_from(total(&coins))?;
-        let fee = self.fee(view, Some(has.into()));
+        let fee = self.fee(view, Some(has.saturating_sub(self.fee.unwrap_or(0)).into()))?;
         let (from, change) = (self.from, u64::from(self.is_offline));
         let paid = has.saturating_sub(fee).saturating_sub(change);
         ensure!(paid > 0, "{from} has only {has} on the main ledger, and the fee is {fee}");
@@ -174,10 +174,13 @@ impl Order {
     }
 
     /// Nothing prices another asset in the coin. With no fee, a head could take the same bytes.
-    fn fee(&self, view: &HeadView, coin: Option<u128>) -> u64 {
+    fn fee(&self, view: &HeadView, coin: Option<u128>) -> Result<u64> {
         let most = Terms::default().dispute_fee;
         let limit = coin.map_or(most, |it| (it / FEE_SHARE).min(most.into()) as u64);
-        self.fee.unwrap_or(bid(view, limit).max(1))
+        match self.fee {
+            Some(fee) => sane_fee(fee, coin.unwrap_or(most.into()), view),
+            None => Ok(bid(view, limit).max(1)),
+        }
     }
 
     /// Largest first.

@@ -65,7 +65,8 @@ async fn a_joiner_exits_with_a_kit_from_before_it_joined_whatever_number_that_ha
     process.kill();
 
     kit.write(&path).unwrap();
-    let exit = format!("exit data/{KIT_FILE} --key head.key --fuel-key fuel.key --yes");
+    let exit =
+        format!("exit data/{KIT_FILE} --key head.key --fuel-key fuel.key --yes --least-snapshot 0");
     assert_eq!(run(&folder, &format!("{exit} {}", ledger(&net)))["amount"], "500");
 }
 
@@ -162,8 +163,9 @@ async fn an_exit_waits_for_a_ledger_that_is_down_at_its_start() {
     net.members().for_each(|(_, process)| process.kill());
     let (kit, folder) = (net.root().join("old-kit.json"), net.folder(member(0)));
     let (kit, keys, ledger) = (kit.display(), folder.display(), ledger(&net));
-    let command =
-        format!("exit {kit} --key {keys}/head.key --fuel-key {keys}/fuel.key {ledger} --yes");
+    let command = format!(
+        "exit {kit} --key {keys}/head.key --fuel-key {keys}/fuel.key {ledger} --yes --least-snapshot 0"
+    );
     net.ledger().unwrap().kill();
     let exit = background(&Vec::from_iter(command.split_whitespace()), &folder.join("exit.log"));
     wait_for_log(&exit, "cannot reach the main ledger").await;

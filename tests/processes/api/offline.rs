@@ -104,6 +104,7 @@ async fn a_deposit_is_signed_offline_and_made_once_for_its_id() {
     let prepare = |id, file| format!("{} --from {funds} --prepare {file} {node}", deposit(id));
     let send = |file| format!("send {file} {node} {ledger}");
     assert_fails(&folder, &prepare("a", "1.json").replace("--journal books", ""), "--journal");
+    assert_fails(&folder, &format!("{} --fee 5001", prepare("a", "1.json")), "at most 5000");
 
     run(&folder, &prepare("a", "1.json"));
     let shown = sign(&folder, "1.json");

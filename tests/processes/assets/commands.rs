@@ -79,7 +79,9 @@ async fn a_member_exits_alone_with_every_asset_and_so_does_an_outside_owner() {
         .unwrap();
     net.members().for_each(|(_, process)| process.kill());
 
-    let exit = format!("exit kit.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes");
+    let exit = format!(
+        "exit kit.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes --least-snapshot 0"
+    );
     assert_eq!(run(folder, &exit)["assets"], due);
     let claim = format!("claim --key funds.key --owner {outsider} --data data --ledger {ledger}");
     assert_eq!(run(folder, &claim)["assets"], sums(5, 7));

@@ -46,7 +46,7 @@ async fn cents_that_are_shown_one_by_one_outlast_a_rollback_and_cost_one_fee_a_s
     // The command takes its pace from the ledger at its start. The flood keeps its close out till then.
     admin.flood(headwater_ledger_net::Flood { fee: u64::MAX, blocks: u64::MAX }).await.unwrap();
     let exit = format!(
-        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --ledger {2} \
+        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --least-snapshot 0 --ledger {2} \
          --ask-node {url},{1}/token",
         folder.display(),
         net.folder(member(1)).display(),
@@ -124,7 +124,7 @@ async fn certificates_below_the_ledgers_use_up_none_of_an_exits_stages() {
     // The command takes its pace from the ledger at its start. The flood keeps the window from running.
     admin.flood(headwater_ledger_net::Flood { fee: u64::MAX, blocks: u64::MAX }).await.unwrap();
     let exit = format!(
-        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --ledger {2} \
+        "exit {}/old.json --key {1}/head.key --fuel-key {1}/fuel.key --yes --least-snapshot 0 --ledger {2} \
          --ask-node {url},{1}/token",
         folder.display(),
         net.folder(member(1)).display(),

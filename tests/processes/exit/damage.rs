@@ -367,7 +367,7 @@ async fn a_source_that_shows_certificates_one_by_one_costs_four_contests_at_most
 
     let fees = async || anyhow::Ok(net.ledger_client().supply(Asset::COIN).await?.fees);
     let before = fees().await?;
-    let exit = "exit old.json --key head.key --fuel-key fuel.key --yes";
+    let exit = "exit old.json --key head.key --fuel-key fuel.key --yes --least-snapshot 0";
     stage.result_of(&format!("{exit} --ask-node {url},token")).await?;
     let disputes = (fees().await? - before) / u128::from(net.plan().spec.terms.dispute_fee);
     assert!(disputes <= 6, "it paid for {disputes} disputes");
@@ -436,8 +436,9 @@ async fn what_a_source_showed_before_a_stage_counts_though_it_is_gone_by_then() 
     let source = axum::Router::new().route("/v1/exit-kit", axum::routing::get(answer));
     tokio::spawn(axum::serve(listener, source).into_future());
 
-    let exit =
-        format!("exit old.json --key head.key --fuel-key fuel.key --yes --ask-node {url},token");
+    let exit = format!(
+        "exit old.json --key head.key --fuel-key fuel.key --yes --least-snapshot 0 --ask-node {url},token"
+    );
     let ledger_does = async {
         stage.wait_for_dispute(0).await?;
         wait_for(None, || async {
@@ -530,7 +531,7 @@ async fn an_exit_reads_a_kit_again_after_an_error() -> Result<()> {
     let mend = hide(&folder.join("new.json"), away.path())?;
     let (at, url) = (folder.display(), stage.devnet.plan().ledger_url());
     let exit = format!(
-        "exit {at}/old.json {at}/new.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --ledger {url}"
+        "exit {at}/old.json {at}/new.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --least-snapshot 0 --ledger {url}"
     );
     let exit = background(&exit.split(' ').collect::<Vec<_>>(), &folder.join("exit.log"));
     wait_for_log(&exit, "a kit is damaged").await;

@@ -214,7 +214,7 @@ async fn a_member_leaves_with_a_kit_and_its_keys_through_a_rollback() -> Result<
     let exit = format!("{exit} --fuel-key {at}/fuel.key");
     assert!(stage.complaint_of(&exit).await?.contains("--yes"));
 
-    let confirmed = format!("{exit} --yes --ledger {ledger}");
+    let confirmed = format!("{exit} --yes --least-snapshot 0 --ledger {ledger}");
     let exiting = background(&confirmed.split(' ').collect::<Vec<_>>(), &folder.join("exit.log"));
     stage.wait_for_dispute(saved).await?;
     stage.devnet.ledger_admin()?.roll_back(Rollback::new(10, Erased::Drop)).await?;
@@ -449,7 +449,8 @@ async fn with_no_node_left_pages_are_claimed_from_a_data_folder_or_an_archive() 
         format!("claim --key funds.key --owner {} {from}", owners[owner])
     };
     assert!(stage.complaint_of(&claim(0, &from_data)).await?.contains("the head is open"));
-    let exiting = stage.result_of("exit kit.json --key funds.key --fuel-key fuel.key --yes");
+    let exiting = stage
+        .result_of("exit kit.json --key funds.key --fuel-key fuel.key --yes --least-snapshot 0");
     let (left, ()) = tokio::try_join!(exiting, stage.see_dispute_through(saved))?;
     assert_eq!(left["pages_unpaid"], 4);
 

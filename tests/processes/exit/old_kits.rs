@@ -86,7 +86,7 @@ async fn a_source_that_shows_nothing_newer_takes_no_warning_away() -> Result<()>
     let alone = stage.result_of(&dry_run).await?;
     assert!(alone["warnings"].to_string().contains("are lost"), "{alone}");
     assert_eq!(stage.result_of(&format!("{dry_run} {ask}")).await?["warnings"], alone["warnings"]);
-    let exit = format!("exit old.json {EXIT} --yes {ask}");
+    let exit = format!("exit old.json {EXIT} --yes --least-snapshot 0 {ask}");
     let (paid, ()) = tokio::try_join!(stage.result_of(&exit), stage.see_dispute_through(0))?;
     assert!(paid["warnings"].to_string().contains("are lost"), "{paid}");
     assert_eq!((text(&paid["amount"]), &paid["passed_over"]), ("0", &Value::Null));
@@ -101,10 +101,12 @@ async fn an_exit_fails_if_it_knows_that_the_head_settled_too_low() -> Result<()>
     for refused in [format!("{exit} {least}"), format!("{exit} {least} --dry-run")] {
         assert!(stage.complaint_of(&refused).await?.contains("below --least-snapshot"));
     }
+    assert!(stage.complaint_of(&exit).await?.contains("loses any later payments"));
     stage.result_of(&format!("exit new.json {EXIT} {least} --dry-run")).await?;
     stage.wait_for_head(|head| head.blocks_left.is_none()).await?;
 
-    tokio::try_join!(stage.result_of(&exit), stage.see_dispute_through(0))?;
+    let reckless = format!("{exit} --least-snapshot 0");
+    tokio::try_join!(stage.result_of(&reckless), stage.see_dispute_through(0))?;
     let newest = ExitKit::read(&stage.devnet.folder(HONEST).join("new.json"))?.certificate;
     for (arguments, number) in
         [(format!("exit new.json {EXIT}"), newest.number()), (format!("{exit} {least}"), saved)]
@@ -167,7 +169,7 @@ async fn a_decoy_does_not_take_the_second_of_the_two_fees_that_an_exit_asks_for(
         kit.borrow().clone()
     });
     let ask = ask.await?.replace(",token", &format!(",{}/token", folder.display()));
-    let exit = start_exit(&stage, &format!("--yes {ask}")).await;
+    let exit = start_exit(&stage, &format!("--yes --least-snapshot 0 {ask}")).await;
     stage.wait_for_dispute(0).await?;
     for kit in [decoy, paying] {
         shown.send_replace(kit);

@@ -74,7 +74,7 @@ async fn blocks_past_window(late: usize, lag: u64) -> Result<u64> {
         }
         for head in wave {
             let line = format!(
-                "exit {at}/{head}.json --key {at}/{head}.key --fuel-key {at}/{head}.fuel --yes \
+                "exit {at}/{head}.json --key {at}/{head}.key --fuel-key {at}/{head}.fuel --yes --least-snapshot 0 \
                  --ledger {url} --ask-tower {source}{head},{}",
                 token.display()
             );

@@ -51,7 +51,7 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
     net.members().for_each(|(_, process)| process.kill());
     let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
     ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
-    let keys = "--key head.key --fuel-key fuel.key --yes";
+    let keys = "--key head.key --fuel-key fuel.key --yes --least-snapshot 0";
     run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
     assert!(newest_in(&stored, ".part") <= saved);
 
@@ -86,7 +86,7 @@ async fn an_archive_ends_at_the_settlement_although_it_has_later_snapshots() {
     net.members().for_each(|(_, process)| process.kill());
     let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
     ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
-    let keys = "--key head.key --fuel-key fuel.key --yes";
+    let keys = "--key head.key --fuel-key fuel.key --yes --least-snapshot 0";
     run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
     net.member(member(0)).start().unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;

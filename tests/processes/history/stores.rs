@@ -114,7 +114,12 @@ pub(super) fn exit_on(net: &Net, old: &Certificate) {
     let at = net.folder(member(1));
     std::fs::write(at.join("old.json"), serde_json::to_vec(&kit).unwrap()).unwrap();
     let ledger = net.plan().ledger_url();
-    run(&at, &format!("exit old.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes"));
+    run(
+        &at,
+        &format!(
+            "exit old.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes --least-snapshot 0"
+        ),
+    );
 }
 
 #[tokio::test]

@@ -87,6 +87,7 @@ async fn an_id_is_paid_once_by_runs_at_once_and_later() {
     assert_eq!((text(&again["status"]), text(&again["fee"])), ("final", "1"));
     for (rest, complaint) in [
         ("71 --id a", "that id was used for another payment"),
+        ("9 --id slip --fee 70000", "--fee may be at most 9"),
         ("7000000 --id d", "on the main ledger, and needs 7000001 with the fee"),
     ] {
         assert_fails(payer.root(), &payer.pay(&format!("{rest} --key own.key")), complaint);

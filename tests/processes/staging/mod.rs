@@ -260,7 +260,7 @@ async fn a_node_that_crashes_all_through_an_upgrade_comes_back_and_contests() {
 async fn close_with_stale_kit(net: &Net, paid: u64) {
     let (kit, ledger) = (net.root().join("stale.json"), net.plan().ledger_url());
     let exit = format!(
-        "exit {} --key head.key --fuel-key fuel.key --ledger {ledger} --yes",
+        "exit {} --key head.key --fuel-key fuel.key --ledger {ledger} --yes --least-snapshot 0",
         kit.display()
     );
     assert_eq!(text(&run(&net.folder(member(0)), &exit)["amount"]), (DEPOSIT - paid).to_string());

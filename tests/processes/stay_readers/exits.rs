@@ -91,7 +91,7 @@ async fn a_stayer_closes_the_new_life_with_a_kit_of_the_old_one_and_only_if_it_s
     let next = land_stay(&net, &last, &[LOST]).await?;
     assert_says(desk.run(&format!("exit kit.json {EXIT}")), "add --yes");
 
-    let exit = desk.in_background(&format!("exit kit.json {EXIT} --yes"));
+    let exit = desk.in_background(&format!("exit kit.json {EXIT} --yes --least-snapshot 0"));
     make_final(&net).await?;
     let paid = exit.await.unwrap();
     assert_eq!(paid["snapshot"], next.beginning().unwrap().first_signed());
@@ -106,7 +106,9 @@ async fn a_stayers_exit_uses_the_newest_certificate_of_the_new_life() -> Result<
     stay(&net, &[LOST]).await?;
     let saved = net.send(0, 1, 30).await;
     kill_nodes(&net);
-    let paid = Desk::of(&net, 1).run(&format!("exit data/exit-kit.json {EXIT} --yes")).unwrap();
+    let paid = Desk::of(&net, 1)
+        .run(&format!("exit data/exit-kit.json {EXIT} --yes --least-snapshot 0"))
+        .unwrap();
     assert!(paid["snapshot"].as_u64() >= Some(saved));
     assert_eq!(paid["amount"], (DEPOSIT + 30).to_string());
     Ok(())

@@ -23,7 +23,7 @@ async fn an_old_exit_kit_pays_with_no_node(release: Release) -> Result<()> {
     let (at, ledger) = (old.files.root().display(), old.net.plan().ledger_url());
     let exit = format!(
         "exit {at}/stale-kit.json {at}/exit-kit.json --key {at}/bolt/head.key \
-         --fuel-key {at}/bolt/fuel.key --ledger {ledger} --yes"
+         --fuel-key {at}/bolt/fuel.key --ledger {ledger} --yes --least-snapshot 0"
     );
     let exit = background(&exit.split(' ').collect::<Vec<_>>(), &old.files.path("exit.log"));
     let saved = old.facts().members[BOLT].saved;

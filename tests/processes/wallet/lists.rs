@@ -240,7 +240,9 @@ async fn exit_with_no_node(firm: &Firm, last: u64) -> String {
     admin.faucet(&[Entry::new(1000, Address::owner_only(key.public()))]).await.unwrap();
     run(
         &folder,
-        &format!("exit kit.json --key head.key --fuel-key fuel.key --yes --ledger {ledger}"),
+        &format!(
+            "exit kit.json --key head.key --fuel-key fuel.key --yes --least-snapshot 0 --ledger {ledger}"
+        ),
     );
     format!("claim --key claim.key --ledger {ledger} --manifest manifest.json")
 }
