@@ -23,6 +23,8 @@ pub(crate) struct Dated {
     pub view: HeadView,
     pub tip_age_ms: Option<u64>,
     pub time_ms: Option<u64>,
+    /// Likewise only in answer to this call.
+    pub has_old_rules: bool,
 }
 
 #[derive(Clone)]
@@ -72,8 +74,9 @@ impl Call {
             view.lives = decode(rest).map_err(|error| self.garbled(error))?;
         }
         let dates = dates.filter(|it| Some(it.0.nonce) == asked.nonce);
+        let has_old_rules = dates.is_some() && rest.is_empty();
         let (tip_age_ms, time_ms) = dates.map(|(age, time_ms)| (age.ms, time_ms)).unzip();
-        Ok(Dated { view, tip_age_ms: tip_age_ms.flatten(), time_ms })
+        Ok(Dated { view, tip_age_ms: tip_age_ms.flatten(), time_ms, has_old_rules })
     }
 
     pub async fn offer(
@@ -153,11 +156,38 @@ impl Call {
 
 #[cfg(test)]
 mod tests {
+    use axum::extract::Query;
     use headwater_format::{Body, EntryId};
     use headwater_ledger::testkit::{self, LEDGER_ID};
 
     use super::*;
     use crate::LedgerClient;
+
+    #[tokio::test]
+    async fn a_ledger_that_says_nothing_of_lives_has_old_rules_and_a_replay_shows_none() {
+        for (is_fresh, has_lives, is_old) in
+            [(true, true, false), (true, false, true), (false, false, false)]
+        {
+            let query = crate::scouts::tip_query();
+            let view = testkit::ledger(Default::default()).view(&query);
+            let answer = async move |Query(asked): Query<ViewParameters>| {
+                let nonce = asked.nonce.unwrap() ^ u64::from(!is_fresh);
+                let mut reply = encode(&(&view, TipAge { nonce, ms: Some(0) }, 1u64));
+                reply.extend(encode(&view.own_traces));
+                reply.extend(encode(&view.lives).into_iter().filter(|_| has_lives));
+                reply
+            };
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+            let queries = tokio::sync::watch::Sender::new(None);
+            let client = LedgerClient::new(&url, None).unwrap();
+            let mut polls = crate::Polls::start(&client, &queries.subscribe());
+            queries.send_replace(Some(query));
+            let sighting = tokio::time::timeout(Duration::from_secs(120), polls.next()).await;
+            assert_eq!(sighting.unwrap().has_old_rules, is_old);
+        }
+    }
 
     /// A view begins with the ledger's id and its block time, which read as a stamp far ahead.
     #[tokio::test]

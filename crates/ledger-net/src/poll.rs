@@ -88,7 +88,8 @@ impl Poll<'_> {
             };
             let Some(look) = look else { return };
             scouts.note(&look);
-            let Look { request, sent, dated: Dated { view, tip_age_ms, time_ms }, .. } = look;
+            let Look { request, sent, dated, .. } = look;
+            let Dated { view, tip_age_ms, time_ms, has_old_rules } = dated;
             let sighting = Sighting {
                 endpoint: self.call.endpoint.id(),
                 sent,
@@ -96,6 +97,7 @@ impl Poll<'_> {
                 time_ms,
                 known_final: request.query.known_final,
                 view,
+                has_old_rules,
                 inherited: None,
                 offer_answered: *self.offer_answered.borrow_and_update(),
             };

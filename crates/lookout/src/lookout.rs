@@ -35,6 +35,9 @@ pub struct Sighting {
     /// The query's, which is what `view.final_erased` speaks of.
     pub known_final: Option<BlockRef>,
     pub view: HeadView,
+    /// It has answered this very query as a ledger before 0.10.0 does. Such a one takes no stay, and
+    /// its windows let a cheat use up a guard's contests.
+    pub has_old_rules: bool,
     /// The last renewal of the process that ran before this one, if both clocks have run since.
     pub inherited: Option<Renewal>,
     /// When the newest probe left that the ledger has answered, at any endpoint.
@@ -64,6 +67,7 @@ pub enum Lapse {
     NoNewBlock,
     OldBlocks,
     NoOffers,
+    OldRules,
 }
 
 impl Lapse {
@@ -73,6 +77,7 @@ impl Lapse {
             Self::NoNewBlock => "the main ledger answers, but has shown no new block",
             Self::OldBlocks => "the main ledger's URL shows old blocks, or does not say their age",
             Self::NoOffers => "offers do not get through to the main ledger",
+            Self::OldRules => "the main ledger must be upgraded, as one before 0.10.0 is unsafe",
         }
     }
 }
@@ -99,6 +104,7 @@ struct Newest {
     tip: BlockRef,
     last_final: BlockRef,
     block_ms: u64,
+    has_old_rules: bool,
 }
 
 impl Lookout {
@@ -123,7 +129,7 @@ impl Lookout {
 
     /// On success the caller uses this view in place of the last.
     pub fn take(&mut self, sighting: &Sighting) -> Result<(), Unusable> {
-        let &Sighting { endpoint, sent, ref view, .. } = sighting;
+        let &Sighting { endpoint, sent, ref view, has_old_rules, .. } = sighting;
         let is_new = !self.tips.contains(&view.tip);
         // The caller has used this tip, so its age counts however late it comes. The endpoint that
         // is ahead may say none.
@@ -153,12 +159,15 @@ impl Lookout {
         self.is_finality_broken |= erases_final;
         self.least.final_height = final_height;
         let &HeadView { tip, last_final, block_ms, .. } = view;
-        self.newest = Some(Newest { endpoint, sent, tip, last_final, block_ms });
+        self.newest = Some(Newest { endpoint, sent, tip, last_final, block_ms, has_old_rules });
         Ok(())
     }
 
     /// Only spans of time pass between the ledger and a lookout, so their clocks need not agree.
     fn renew(&mut self, sighting: &Sighting) {
+        if sighting.has_old_rules && !mutant("lease-from-old-rules") {
+            return;
+        }
         let &Sighting { sent, tip_age_ms, inherited, ref view, .. } = sighting;
         let is_credulous = mutant("lease-without-new-block")
             || (self.newest.is_none() && mutant("lease-from-first-view"));
@@ -192,6 +201,12 @@ impl Lookout {
         }
     }
 
+    /// As of the view in use, unless another endpoint has lately shown otherwise.
+    pub fn has_old_rules(&self, now: Now) -> bool {
+        let is_refuted = matches!(self.lease(now), Ok(()) | Err(Lapse::NoOffers));
+        self.newest.as_ref().is_some_and(|it| it.has_old_rules) && !is_refuted
+    }
+
     /// Whether the ledger has shown two blocks as final at one height.
     pub fn is_finality_broken(&self) -> bool {
         self.is_finality_broken
@@ -210,6 +225,8 @@ impl Lookout {
             if is_answered { Ok(()) } else { Err(Lapse::NoOffers) }
         } else if !is_recent(newest.sent) {
             Err(Lapse::NoAnswer)
+        } else if newest.has_old_rules {
+            Err(Lapse::OldRules)
         } else if self.moved.is_some_and(is_recent) {
             Err(Lapse::OldBlocks)
         } else {

@@ -45,6 +45,7 @@ fn ask(lookout: &Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Sighti
         time_ms: None,
         known_final,
         view,
+        has_old_rules: false,
         inherited,
         offer_answered,
     }

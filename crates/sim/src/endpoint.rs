@@ -138,6 +138,7 @@ impl World {
                 known_final: query.known_final,
                 view,
                 inherited: None,
+                has_old_rules: false,
                 offer_answered: Some(sent).filter(|_| !self.takes_no_offers),
             };
             let process = this.process.as_mut().expect("it has just polled");

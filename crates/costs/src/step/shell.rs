@@ -292,6 +292,7 @@ impl Shell {
             known_final: query.known_final,
             view: self.ledger.view(&query),
             inherited: None,
+            has_old_rules: false,
             offer_answered: Some(sent),
         };
         self.plan(LINK_US, at, Task::Tell(Event::Ledger(Box::new(sighting))));

@@ -129,6 +129,10 @@ impl LedgerView {
         }
     }
 
+    pub fn has_old_rules(&self, out: &Outbox) -> bool {
+        self.lookout.has_old_rules(out.now())
+    }
+
     pub fn do_offers_fail(&self, out: &Outbox) -> bool {
         self.lookout.do_offers_fail(out.now())
     }

@@ -142,6 +142,10 @@ impl Keeper {
                 view.final_stays().next().is_some(),
                 "a stay is final, and this node is about to go on",
             ),
+            (
+                self.ledger.has_old_rules(&self.out) && !mutant("order-a-stay-under-old-rules"),
+                "the main ledger must be upgraded first, as one before 0.10.0 takes no stay",
+            ),
             (best.is_some_and(|it| it.last), "all members have agreed to end the head"),
             (
                 is_announced && !self.life.is_closing() && !mutant("order-a-stay-while-announced"),

@@ -293,6 +293,7 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
         time_ms: None,
         known_final: None,
         inherited: None,
+        has_old_rules: false,
         offer_answered: None,
         view,
     };

@@ -58,7 +58,7 @@ impl Scripted {
             Some(Failure::Errs) => return None,
             Some(Failure::Sticks) => {
                 let view = self.site.lock().connections[on].last.clone()?;
-                return Some(Dated { view, tip_age_ms: None, time_ms: None });
+                return Some(Dated { view, tip_age_ms: None, time_ms: None, has_old_rules: false });
             }
             None | Some(Failure::Trickles) => {}
         }
@@ -72,7 +72,12 @@ impl Scripted {
         if failure.is_some() {
             sleep(Duration::from_secs(4)).await;
         }
-        Some(Dated { view, tip_age_ms: Some(age.as_millis() as u64), time_ms: Some(1) })
+        Some(Dated {
+            view,
+            tip_age_ms: Some(age.as_millis() as u64),
+            time_ms: Some(1),
+            has_old_rules: false,
+        })
     }
 }
 

@@ -77,6 +77,8 @@ pub(super) enum Task {
 
 pub struct World {
     pub ledger: Ledger,
+    /// Its views say that it is from before 0.10.0.
+    pub has_old_rules: bool,
     pub firms: Vec<Firm>,
     pub dice: Dice,
     pub store: StoreConfig,
@@ -164,6 +166,7 @@ impl World {
             certificates,
             answers,
             replies,
+            has_old_rules: false,
             notices,
             sole_guard,
             pays_no_lists: BTreeSet::new(),
@@ -445,6 +448,7 @@ impl World {
             known_final: query.known_final,
             view,
             inherited: None,
+            has_old_rules: self.has_old_rules,
             offer_answered: Some(sent),
         };
         let lag_us = if self.late_viewers.contains(&firm) { BLOCK_US / 2 } else { 0 };

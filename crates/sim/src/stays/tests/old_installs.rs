@@ -194,3 +194,21 @@ fn nothing_is_saved_on_the_word_of_a_staged_watchtower_that_was_away_at_the_orde
         story.end()
     });
 }
+
+#[test]
+fn nothing_is_saved_and_no_stay_is_ordered_until_an_old_ledger_is_upgraded() {
+    fn script() -> Verdict {
+        let mut story = opened(|_| {})?;
+        story.world.has_old_rules = true;
+        story.run_blocks(2 * headwater_lookout::LEASE_BLOCKS)?;
+        let coin = story.coin_of(0);
+        story.clients.begin(coin, Deed::PayTo(1));
+        story.run_blocks(3)?;
+        require!(P5, story.clients.open().next().is_some(), "a payment was saved");
+        assert!(story.refusal(story.order_for(0, &STAYERS))?.contains("upgraded first"));
+        story.world.has_old_rules = false;
+        story.pay(1)
+    }
+    needs("lease-from-old-rules", script);
+    needs("order-a-stay-under-old-rules", script);
+}
