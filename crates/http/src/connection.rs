@@ -10,7 +10,7 @@ use axum::http::Extensions;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Holder;
-use crate::{Doorway, Pool, Share, TokenId, Visit};
+use crate::{Caller, Doorway, Pool, Share, TokenId, Visit};
 
 /// For bodies that are still arriving, and replies that have not been read.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -31,6 +31,7 @@ pub struct Connection(Arc<Inner>);
 struct Inner {
     pools: Pools,
     from: IpAddr,
+    caller: Caller,
     closer: CancellationToken,
     slot: Mutex<Option<Share>>,
 }
@@ -43,8 +44,13 @@ impl Pools {
 }
 
 impl Connection {
-    pub(crate) fn new(pools: &Pools, from: IpAddr, Visit { share, closer }: Visit) -> Self {
-        Self(Arc::new(Inner { pools: pools.clone(), from, closer, slot: Mutex::new(Some(share)) }))
+    pub(crate) fn new(pools: &Pools, from: IpAddr, caller: Caller, visit: Visit) -> Self {
+        let (closer, slot) = (visit.closer, Mutex::new(Some(visit.share)));
+        Self(Arc::new(Inner { pools: pools.clone(), from, caller, closer, slot }))
+    }
+
+    pub fn caller(&self) -> Caller {
+        self.0.caller.clone()
     }
 
     pub fn of(request: &Extensions) -> &Self {

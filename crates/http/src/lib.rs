@@ -1,6 +1,7 @@
 //! Safe defaults for every HTTP service: loopback or TLS, bounded connections, and bearer tokens.
 
 pub mod access;
+mod caller;
 mod config;
 mod connection;
 mod dial;
@@ -27,6 +28,7 @@ mod token;
 mod url;
 pub mod websocket;
 
+pub use caller::Caller;
 pub use config::{Limits, Scope, ServerConfig, TokenConfig};
 pub use connection::Connection;
 pub use dial::client_builder;

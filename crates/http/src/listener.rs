@@ -18,6 +18,7 @@ use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
+use crate::caller::SharedSocket;
 use crate::connection::Pools;
 use crate::supervisor::report_health;
 use crate::{Connection, Expiries, TlsFiles};
@@ -124,7 +125,8 @@ impl Listener {
             let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
                 continue;
             };
-            let connection = Connection::new(&pools, from.ip(), visit);
+            let socket = SharedSocket::new(socket);
+            let connection = Connection::new(&pools, from.ip(), socket.caller(), visit);
             let (router, stopping) = (router.clone(), stopping.clone());
             let conversation = Conversation { connection, router, stopping };
             let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
@@ -170,7 +172,7 @@ struct Conversation {
 }
 
 impl Conversation {
-    async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn run(self, socket: SharedSocket, tls: Option<TlsAcceptor>) {
         let connection = self.connection.clone();
         tokio::select! {
             ended = self.converse(socket, tls) => {
@@ -183,9 +185,9 @@ impl Conversation {
         connection.release_slot();
     }
 
-    async fn converse(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
-        socket.set_nodelay(true)?;
-        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    async fn converse(self, socket: SharedSocket, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
+        socket.lock().set_nodelay(true)?;
+        SockRef::from(&*socket.lock()).set_tcp_keepalive(&KEEPALIVE)?;
         let mut socket = TimeoutStream::new(socket);
         socket.set_write_timeout(Some(WRITE_TIMEOUT));
         let socket = Box::pin(socket);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use headwater_format::Answer;
 use headwater_head::{Event, Reply, Ticket};
+use headwater_http::Caller;
 use headwater_server::{Call, Seats};
 use tokio::sync::{mpsc, oneshot};
 
@@ -18,7 +19,7 @@ pub struct Tickets {
     submissions: BTreeMap<Ticket, Submission>,
     requests: HashMap<Ticket, oneshot::Sender<Reply>>,
     /// The requests that are operators' orders, while their callers wait.
-    orders: Vec<Ticket>,
+    orders: Vec<(Ticket, Caller)>,
 }
 
 type Answers = Vec<(u64, Answer)>;
@@ -55,13 +56,13 @@ impl Tickets {
                 self.requests.insert(first, reply);
                 Event::Request { ticket: first, request }
             }
-            Call::Order { mut order, reply } => {
-                if reply.is_closed() {
+            Call::Order { mut order, caller, reply } => {
+                if reply.is_closed() || caller.has_hung_up() {
                     order.until_us = 0;
                 }
                 self.next += 1;
                 self.requests.insert(first, reply);
-                self.orders.push(first);
+                self.orders.push((first, caller));
                 Event::Order { ticket: first, order }
             }
         }
@@ -69,9 +70,11 @@ impl Tickets {
 
     /// An order whose caller has left since.
     pub fn take_abandoned(&mut self) -> Option<Event> {
-        self.orders.retain(|ticket| self.requests.contains_key(ticket));
-        let place = self.orders.iter().position(|ticket| self.requests[ticket].is_closed())?;
-        Some(Event::Abandoned { ticket: self.orders.swap_remove(place) })
+        self.orders.retain(|(ticket, _)| self.requests.contains_key(ticket));
+        let place = (self.orders.iter()).position(|(ticket, caller)| {
+            self.requests[ticket].is_closed() || caller.has_hung_up()
+        })?;
+        Some(Event::Abandoned { ticket: self.orders.swap_remove(place).0 })
     }
 
     /// Sends one message for each caller, as a rule. Callers that have left are no error.

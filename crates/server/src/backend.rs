@@ -6,6 +6,7 @@ use std::{path::PathBuf, sync::Arc};
 use bytes::Bytes;
 use headwater_format::{Answer, Manifest};
 use headwater_head::{Order, Reply, Request, Sender, Tuning};
+use headwater_http::Caller;
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Database;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,9 +27,10 @@ pub enum Call {
         request: Request,
         reply: oneshot::Sender<Reply>,
     },
-    /// It must not begin once `reply` is closed.
+    /// It must not begin once `reply` is closed, or the `caller` has hung up.
     Order {
         order: Order,
+        caller: Caller,
         reply: oneshot::Sender<Reply>,
     },
 }

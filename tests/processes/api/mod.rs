@@ -7,6 +7,7 @@ mod books;
 mod crowds;
 mod offline;
 pub mod openapi;
+mod orders;
 mod paying;
 mod replaced_keys;
 mod sub_accounts;

@@ -12,6 +12,7 @@ use headwater_api::{
 };
 use headwater_format::HeadId;
 use headwater_head::{Failure, ORDER_LIFE_US, Order, Reply, Request};
+use headwater_http::{Caller, Connection};
 use headwater_ledger_net::now;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -141,13 +142,17 @@ async fn order(app: &App, given: Given, request: Request, message: String) -> Re
         }
         request => tracing::warn!(?request, "an admin gave an order"),
     }
-    // A node that was frozen finds the caller's hang-up right behind its order. This lets the
-    // connection see that, and drop this call.
-    tokio::task::yield_now().await;
+    // A node that was frozen finds the caller's hang-up right behind its order.
+    if given.caller.has_hung_up() {
+        return Err(Problem::new(
+            ErrorCode::Conflict,
+            "nothing was done, as the caller has hung up",
+        ));
+    }
     let is_stay = matches!(request, Request::Stay { .. });
     let (order, (reply, replied)) = (Order::given_at(given.mono_us, request), oneshot::channel());
     let call = async {
-        app.backend.calls.send(Call::Order { order, reply }).await.ok()?;
+        app.backend.calls.send(Call::Order { order, caller: given.caller, reply }).await.ok()?;
         replied.await.ok()
     };
     let silent = |_| Problem::new(ErrorCode::NotReady, NO_REPLY);
@@ -175,22 +180,23 @@ async fn clock(State(app): Shared) -> Json<Clock> {
 /// When an order was given: as its header says, or else on its arrival.
 struct Given {
     mono_us: u64,
+    caller: Caller,
 }
 
 impl FromRequestParts<Arc<App>> for Given {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self> {
-        let now = now();
+        let (now, caller) = (now(), Connection::of(&parts.extensions).caller());
         // A load balancer may have had a mate tell the time, and that one's clock can be far off.
         let is_own = parts.headers.get(CLOCK_HEADER).is_none_or(|it| *it == app.backend.node);
         let Some(given) = parts.headers.get(GIVEN_HEADER).filter(|_| is_own) else {
-            return Ok(Self { mono_us: now.mono_us });
+            return Ok(Self { mono_us: now.mono_us, caller });
         };
         let given_ms: u64 = (given.to_str().ok().and_then(|text| text.parse().ok()))
             .ok_or_else(|| Problem::bad_request("Headwater-Given must be /v1/clock's `now_ms`"))?;
         // The reading was rounded down, and must not date the order before the one that it follows.
         let age_us = now.wall_ms.saturating_sub(given_ms).saturating_sub(1).saturating_mul(1000);
-        Ok(Self { mono_us: now.mono_us.saturating_sub(age_us) })
+        Ok(Self { mono_us: now.mono_us.saturating_sub(age_us), caller })
     }
 }

@@ -31,7 +31,7 @@ async fn a_token_does_only_what_its_scope_allows() {
     assert!(rig.calls.is_empty(), "none of that reached the member");
 
     let closing = tokio::spawn(async move { admin.close(head).await });
-    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply }) =
+    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply, .. }) =
         rig.calls.recv().await
     else {
         panic!("expected a close")

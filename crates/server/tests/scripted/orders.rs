@@ -22,7 +22,7 @@ async fn close_with(answer: Reply) -> (u16, String) {
         .post(format!("{}/v1/head/close", rig.url))
         .bearer_auth(rig.token(Scope::Admin).secret());
     let closing = tokio::spawn(order.json(&serde_json::json!({ "confirm": rig.head.id })).send());
-    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply }) =
+    let Some(Call::Order { order: Order { request: Request::Close, .. }, reply, .. }) =
         rig.calls.recv().await
     else {
         panic!("expected a close")
