@@ -51,7 +51,11 @@ impl Replica {
         while let Some(order) = self.calls.take_overdue_close(&mut self.out) {
             self.close_alone(order);
         }
-        if let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) {
+        let route = self.leader_route();
+        if route.is_some() {
+            self.tell(head::GroupNews::HasLeader);
+        }
+        if let Some((route, calls)) = self.calls.send(route, &mut self.out) {
             for calling in calls {
                 match route {
                     Route::Mate { link, term } => self.out.send(link, Body::Call { term, calling }),

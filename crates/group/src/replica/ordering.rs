@@ -10,7 +10,7 @@ use crate::consensus::Seat;
 use crate::handover::best;
 
 const POSTPONED_ALONE: &str = "this node has no leader, so the order binds only itself, and only \
-    until it has one: give it again then, or now at another node";
+    until it has one or restarts: give it again then, or now at another node";
 
 impl Replica {
     pub(super) fn on_order(&mut self, ticket: Ticket, order: Order) {

@@ -55,6 +55,8 @@ enum Trial {
 pub(crate) struct Countdown {
     limit_blocks: u64,
     postponed: Postponement,
+    /// At a group's node with no leader, in place of that. It is in no log, as the node may lead next.
+    postponed_alone: Option<Postponement>,
     count: Option<Count>,
     logged: Option<Stall>,
     /// The best certificate of the log that the count came from.
@@ -91,6 +93,7 @@ impl Countdown {
         let mut countdown = Self {
             limit_blocks,
             postponed,
+            postponed_alone: None,
             count,
             logged,
             logged_best,
@@ -146,11 +149,19 @@ impl Countdown {
     }
 
     pub fn postpone(&mut self, blocks: u64, ledger: &LedgerView, out: &mut Outbox) {
-        self.postponed = match is_tip_sure(ledger, out) {
-            true => Postponement::To(ledger.groups_tip().saturating_add(blocks)),
-            false => Postponement::For(blocks),
-        };
+        self.postponed = postponement(blocks, ledger, out);
         out.append(Record::Postponed(self.postponed));
+    }
+
+    pub fn postpone_alone(&mut self, blocks: u64, ledger: &LedgerView, out: &mut Outbox) {
+        if mutant("log-a-failed-postponement") {
+            return self.postpone(blocks, ledger, out);
+        }
+        self.postponed_alone = Some(postponement(blocks, ledger, out));
+    }
+
+    pub fn on_leader(&mut self) {
+        self.postponed_alone = None;
     }
 
     /// A postponement that was ordered with no view of the ledger runs from the next.
@@ -160,6 +171,9 @@ impl Countdown {
         {
             self.postpone(blocks, ledger, out);
         }
+        if let Some(Postponement::For(blocks)) = self.postponed_alone {
+            self.postpone_alone(blocks, ledger, out);
+        }
     }
 
     pub fn set_limit(&mut self, limit_blocks: u64) {
@@ -167,7 +181,7 @@ impl Countdown {
     }
 
     pub fn postponed_blocks(&self, ledger: &LedgerView) -> u64 {
-        match self.postponed {
+        match self.postponed_alone.unwrap_or(self.postponed) {
             Postponement::To(height) => height.saturating_sub(ledger.groups_tip()),
             Postponement::For(blocks) => blocks,
         }
@@ -325,6 +339,13 @@ fn most_spared_blocks(ledger: &LedgerView) -> u64 {
     let absent_blocks =
         ledger.groups_block_us().map_or(0, |block_us| ABSENT_US.div_ceil(block_us.max(1)));
     SPARED_STARTS * absent_blocks.max(LEASE_BLOCKS)
+}
+
+fn postponement(blocks: u64, ledger: &LedgerView, out: &Outbox) -> Postponement {
+    match is_tip_sure(ledger, out) {
+        true => Postponement::To(ledger.groups_tip().saturating_add(blocks)),
+        false => Postponement::For(blocks),
+    }
 }
 
 /// A first view may be of any age.

@@ -66,6 +66,8 @@ pub enum GroupNews {
     MateHasTurn(bool),
     /// What a mate sees that gets through to the ledger but cannot lead. It would send the close.
     MatesTip(Option<Tip>),
+    /// This node or a mate leads.
+    HasLeader,
     /// The nodes that a release before 0.11.0 has started, as far as this one knows. Tell it ahead of an order.
     PredateStays(Vec<String>),
 }
@@ -241,6 +243,7 @@ impl Member {
                 keeper.votes.count_as_own(certificate);
             }
             (GroupNews::MateCloses(why), _) => keeper.close(why),
+            (GroupNews::HasLeader, _) => keeper.countdown.on_leader(),
             (GroupNews::MatesTip(tip), _) => keeper.ledger.mates_tip = tip,
             (GroupNews::PredateStays(nodes), _) => keeper.staying.old_installs.nodes = nodes,
             (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),

@@ -1,7 +1,7 @@
 //! A leader that has been deposed, or a node that is behind, tells nobody what is not so.
 
 use headwater_format::{Answer, Phase, Rekey};
-use headwater_head::{Approval, Condition, Failure, Reply, Request};
+use headwater_head::{Approval, CloseHold, Condition, Failure, Reply, Request};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
 use crate::accounts::{desk, links};
@@ -294,4 +294,35 @@ fn a_wiped_follower_runs_no_round_before_it_knows_its_manifest() {
         world.heal_all()?;
         world.require_level_groups(0)
     });
+}
+
+#[test]
+fn a_postponement_that_failed_binds_its_node_only_until_that_leads() {
+    fn script(before: u64, alone: u64) -> Verdict {
+        let (mut world, leader, followers) = grouped(setup())?;
+        let is_held = |world: &mut World, node| -> Verdict<bool> {
+            Ok(world.status_of(node)?.close_held_by == Some(CloseHold::Postponed))
+        };
+        let reply = world.reply_to(leader, Request::Postpone { blocks: before })?;
+        assert_eq!(reply, Some(Reply::Accepted));
+        followers.into_iter().for_each(|node| world.crash(node, false));
+        // Its log is then the longest, so it leads next.
+        let payment = world.payment();
+        world.submit(leader, vec![headwater_format::encode(&payment)]);
+        world.run_us(5_000_000)?;
+        let reply = world.reply_to(leader, Request::Postpone { blocks: alone })?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::Group(_)))), "{reply:?}");
+        world.run_blocks(2)?;
+        assert_eq!(is_held(&mut world, leader)?, alone > 0);
+        followers.into_iter().try_for_each(|node| world.start(node))?;
+        world.wait_for("a leader", |it| it.leader_of(GROUP).is_some())?;
+        assert_eq!(world.leader_of(GROUP), Some(leader));
+        world.run_blocks(2)?;
+        for node in world.machines(leader) {
+            assert_eq!(is_held(&mut world, node)?, before > 0, "at node {node}");
+        }
+        Ok(())
+    }
+    assert_script_catches("log-a-failed-postponement", || script(5_000, 0));
+    assert_script_catches("log-a-failed-postponement", || script(0, 5_000));
 }
