@@ -130,4 +130,4 @@ Six of those runs had no forks. None hurried the ledger, or was short of fees.
 
 ## Leads
 
-- Nothing tells a guard that its ledger still has the old window.
+- A pick in each of the last three blocks would save a certificate that comes after the pick at 3. It would take up to six fees for contests, and put two more from each head into a mass exit. It has not been searched.

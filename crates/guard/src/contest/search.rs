@@ -530,3 +530,17 @@ is_needed! {
     a_pick_must_be_offered_again: "offer-a-pick-once" breaks BeforeRun,
     only_the_pick_may_be_offered: "offer-the-newest" breaks BeforeRun,
 }
+
+/// Another pick would win this, and cost a fee each time that a short fork brings the block back.
+#[test]
+#[should_panic(expected = "known issue: a certificate after the last pick is lost")]
+fn a_certificate_that_comes_after_the_last_pick_is_offered() {
+    let (mut pick, decoy, newest) = (None, Numbered::on(0, 1), Numbered::on(0, 2));
+    let mut offer = |blocks_left, on_ledger: Numbered, best: Numbered| {
+        let moment = Moment { blocks_left, keeps_its_fee: false };
+        decide(&mut pick, moment, [best].iter(), |it| on_ledger.accepts(*it))
+    };
+    assert_eq!(offer(LAST_STAGE_AT, Numbered::default(), decoy), Some(decoy));
+    let next = offer(LAST_STAGE_AT - 1, decoy, newest);
+    assert_eq!(next, Some(newest), "known issue: a certificate after the last pick is lost");
+}
