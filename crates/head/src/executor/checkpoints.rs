@@ -20,8 +20,11 @@ const WRITING_SHARE: f64 = 1.0 / 3.0;
 /// While the disk is slow, writing takes this many times as long. It still ends before the next is due.
 const SLOW_DISK_STRETCH: f64 = 2.5;
 const MAX_STEPS_PER_JOB: usize = 32;
-/// A checkpoint this old is proposed at once, as the log must keep all the work since the last.
-const OLDEST_UNPROPOSED_AGE: f64 = 2.0;
+/// A checkpoint is proposed at once when its age reaches its entries divided by this. A restart replays
+/// all the work since, so heavy traffic may put the next off only as far as 20,000 transfers a second do.
+const ENTRIES_PER_AGE: f64 = 6_500_000.0;
+/// Below that it puts nothing off. Above it, the work between two grows with the state.
+const PROPOSED_AGES: (f64, f64) = (1.0, 1.5);
 /// So is one that lacks this many entries. Wide transfers make those for little work, and a restart
 /// takes five times as long to replay one as to load it.
 const MOST_LACKED_ENTRIES: u64 = 2_000_000;
@@ -64,13 +67,14 @@ impl CheckpointWriter {
         self.find(number).filter(|_| self.rests_until_us.is_none())
     }
 
-    /// No checkpoint falls due until the last is agreed. Without a rest, heavy traffic would have one
-    /// every few seconds, each at the cost of a second's rounds. See `journal/decisions/following-the-peak.md`.
+    /// No checkpoint falls due until the last is agreed. Without a rest, a large state's would take
+    /// much of the disk. See `journal/decisions/a-restart-at-the-peak.md`.
     pub fn rest(&mut self, view: &View, is_log_over_limit: bool, out: &mut Outbox) {
         let is_outgrown = view.entry_count >= self.entries + MOST_LACKED_ENTRIES
             && !mutant("rest-while-the-state-grows");
-        let is_needed =
-            is_log_over_limit || is_outgrown || view.checkpoint_age >= OLDEST_UNPROPOSED_AGE;
+        let (least, most) = PROPOSED_AGES;
+        let oldest = (self.entries as f64 / ENTRIES_PER_AGE).clamp(least, most);
+        let is_needed = is_log_over_limit || is_outgrown || view.checkpoint_age >= oldest;
         if self.rests_until_us.take_if(|at_us| is_needed || out.reached_or_wake(*at_us)).is_some() {
             out.poll_again();
         }

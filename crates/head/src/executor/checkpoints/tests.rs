@@ -35,21 +35,13 @@ type Moment = (u64, f64);
 
 /// Returns the writes that the checkpoint took, when it was finished, and when it was proposed.
 fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Moment, Moment) {
-    write_while_growing(work_per_step, 0, is_log_over_limit)
+    write_beside_syncs(work_per_step, (0, 0), is_log_over_limit, STEP_US)
 }
 
-fn write_while_growing(
-    work_per_step: usize,
-    entries_per_step: u64,
-    is_log_over_limit: bool,
-) -> (usize, Moment, Moment) {
-    write_beside_syncs(work_per_step, entries_per_step, is_log_over_limit, STEP_US)
-}
-
-/// The log takes `sync_us` for each sync.
+/// The log takes `sync_us` for each sync. The writer is told of more entries than there are.
 fn write_beside_syncs(
     work_per_step: usize,
-    entries_per_step: u64,
+    (more_entries, entries_per_step): (u64, u64),
     is_log_over_limit: bool,
     sync_us: u64,
 ) -> (usize, Moment, Moment) {
@@ -75,7 +67,7 @@ fn write_beside_syncs(
             out.append(Record::Word(0));
         }
         let mut view = View::of(&state);
-        view.entry_count += mono_us / STEP_US * entries_per_step;
+        view.entry_count += more_entries + mono_us / STEP_US * entries_per_step;
         let age = view.checkpoint_age;
         writer.follow(&mut view);
         if let Some(image) = &view.image {
@@ -117,7 +109,7 @@ fn writing_keeps_up_with_any_traffic() {
 #[test]
 fn a_slow_disk_stretches_a_checkpoint_but_never_past_the_next() {
     let finished = |work_per_step, is_log_over_limit| {
-        write_beside_syncs(work_per_step, 0, is_log_over_limit, SLOW_SYNC_US + STEP_US).1
+        write_beside_syncs(work_per_step, (0, 0), is_log_over_limit, SLOW_SYNC_US + STEP_US).1
     };
     let is_stretched = |work_per_step| (0.7..1.0).contains(&finished(work_per_step, false).1);
     assert!(is_stretched(30) && is_stretched(300));
@@ -143,16 +135,20 @@ fn a_checkpoint_that_holds_up_the_log_waits_only_for_the_disk() {
 #[test]
 fn a_hurried_checkpoint_is_proposed_late_but_before_it_is_old() {
     let gentle_us = (STEPS as u64 - 1) * WRITE_GAP_US;
-    let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(80, false);
+    let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(30, false);
     assert!(finished_us < gentle_us / 2 && proposed_us >= gentle_us, "{finished_us} {proposed_us}");
 
-    let (_, _, (proposed_us, age)) = write_checkpoint(3_000, false);
-    assert!(proposed_us < gentle_us && (2.0..2.1).contains(&age), "{proposed_us} {age}");
+    for (entries, oldest) in [(2_000_000, 1.0), (8_000_000, 1.25), (30_000_000, 1.5)] {
+        let (_, _, (proposed_us, age)) = write_beside_syncs(3_000, (entries, 0), false, STEP_US);
+        assert!(proposed_us < gentle_us, "{proposed_us}");
+        assert!((oldest..oldest + 0.1).contains(&age), "{age} with {entries}");
+    }
 }
 
 #[test]
 fn and_before_a_restart_would_have_to_replay_millions_of_entries() {
-    let proposed_us = || write_while_growing(80, MOST_LACKED_ENTRIES / 1_000, false).2.0;
+    let proposed_us =
+        || write_beside_syncs(30, (0, MOST_LACKED_ENTRIES / 1_000), false, STEP_US).2.0;
     assert_eq!(proposed_us(), 1_000 * STEP_US);
     let resting_us = headwater_mutants::with_mutant("rest-while-the-state-grows", proposed_us);
     assert!(resting_us >= Some((STEPS as u64 - 1) * WRITE_GAP_US));
