@@ -1,11 +1,10 @@
 //! The unspent entries, grouped by address and then by owner, in each asset by itself.
 
+mod batch;
 mod fill;
-mod finder;
 mod frozen;
 pub mod item;
 mod load;
-mod lookahead;
 mod members;
 mod offers;
 mod prefetch;
@@ -21,11 +20,11 @@ use foldhash::quality::SeedableRandomState;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Address, Asset, Entry, EntryId, HeadEntry, Header, Manifest, PublicKey};
 
-pub use self::finder::{Finder, Found};
+use self::batch::Batch;
+pub use self::batch::Listed;
 use self::frozen::FormerLeaves;
 pub use self::frozen::{FrozenBook, OfferCount};
 pub use self::item::Contents;
-pub use self::lookahead::Lookahead;
 use self::members::Seatings;
 use self::offers::Offers;
 pub use self::offers::OpenOffer;
@@ -59,13 +58,18 @@ pub struct Book {
     /// Only while it is frozen.
     former_leaves: Option<FormerLeaves>,
     hasher: KeyHasher,
+    /// Empty except during a replay.
+    batch: Batch,
 }
 
-/// Where the book keeps an unspent entry.
+/// Where the book keeps an unspent entry. With numbers of one width it stays in registers. Otherwise
+/// it is copied in odd pieces, each of which waits for all earlier stores.
 #[derive(Clone, Copy)]
 pub enum Slot {
-    Entry(u32),
+    Entry(u64),
     Offer(u64),
+    /// In place of an entry's during a batch.
+    Input(u64),
 }
 
 #[derive(Clone)]
@@ -137,6 +141,7 @@ impl Book {
             seatings: Seatings::default(),
             former_leaves: None,
             hasher,
+            batch: Batch::default(),
         };
         for card in &manifest.members {
             book.add_owner(&card.keys.funds, Asset::COIN);
@@ -155,8 +160,9 @@ impl Book {
     #[inline]
     pub fn charge_of(&self, slot: Slot) -> Charge {
         match slot {
-            Slot::Entry(slot) => self.seatings.read(self.entries.slots[slot].charge.get()),
+            Slot::Entry(slot) => self.seatings.read(self.entries.slots[slot as u32].charge.get()),
             Slot::Offer(sequence) => Charge(self.offers.all[&sequence].1.into()),
+            Slot::Input(place) => self.seatings.read(self.batch.input(place).charge),
         }
     }
 
@@ -164,7 +170,7 @@ impl Book {
     #[inline]
     pub fn slot_of(&self, id: &EntryId) -> Option<Slot> {
         let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0));
-        slot.map(Slot::Entry).or_else(|| self.offer_slot(id))
+        slot.map(|it| Slot::Entry(it.into())).or_else(|| self.offer_slot(id))
     }
 
     fn offer_slot(&self, id: &EntryId) -> Option<Slot> {
@@ -175,17 +181,21 @@ impl Book {
     pub fn entry_in(&self, slot: Slot) -> HeadEntry {
         match slot {
             Slot::Entry(slot) => {
-                let entry = &self.entries.slots[slot];
+                let entry = &self.entries.slots[slot as u32];
                 self.at(&self.accounts.slots[entry.account.get()], entry.amount.get()).into()
             }
             Slot::Offer(sequence) => self.offers.all[&sequence].0.head_entry(),
+            Slot::Input(place) => {
+                let input = self.batch.input(place);
+                self.at(&self.accounts.slots[input.home.account], input.amount).into()
+            }
         }
     }
 
     #[inline]
     pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: &HeadEntry, charge: Charge) {
-        self.charges[charge.0 as usize] += 1;
         let Some(offer) = offer else { return self.add_entry(id, entry, charge) };
+        self.charges[charge.0 as usize] += 1;
         self.offers.last_sequence += 1;
         let open = OpenOffer { id: *id, entry: *entry, offer: **offer };
         self.offers.insert(self.offers.last_sequence, open, charge.0 as u8);
@@ -197,7 +207,8 @@ impl Book {
     pub fn spend(&mut self, slot: Slot) {
         self.charges[self.charge_of(slot).0 as usize] -= 1;
         match slot {
-            Slot::Entry(slot) => self.spend_entry(slot),
+            Slot::Entry(slot) => self.spend_entry(slot as u32),
+            Slot::Input(place) => self.spend_input(place),
             Slot::Offer(sequence) => {
                 let entry = self.offers.remove(sequence).entry;
                 let owner = self.owner_of(&entry);
@@ -207,9 +218,12 @@ impl Book {
     }
 
     #[inline]
-    fn add_entry(&mut self, id: &EntryId, entry: &Entry, charge: Charge) {
-        let Entry { amount, ref address, asset } = *entry;
-        let slot = self.find_account(address, asset).unwrap_or_else(|| self.add_account(entry));
+    pub fn add_entry(&mut self, id: &EntryId, entry: &Entry, charge: Charge) {
+        self.charges[charge.0 as usize] += 1;
+        if self.entries.is_in_batch() {
+            return self.add_output(entry, charge);
+        }
+        let (slot, amount) = (self.account_for(entry), entry.amount);
         let account = &self.accounts.slots[slot];
         let fill = |it: &EntryRecord| it.fill(&id.0, amount, slot, self.seatings.stamp(charge));
         self.entries.insert(&account.entries, self.hasher.key(&id.0), fill);
@@ -228,12 +242,22 @@ impl Book {
         self.sub_accounts.count(account, amount, -1);
         let owner_slot = account.owner.get();
         if account.entries.len.get() == 0 {
-            let owner = &self.owners.slots[owner_slot];
-            let hash = self.hasher.address(&address_of(account, owner), owner.asset.get());
-            self.sub_accounts.remove(&self.accounts.slots, account_slot);
-            self.accounts.remove(&owner.accounts, hash, account_slot);
+            self.remove_account(account_slot);
         }
         self.add_to_total(owner_slot, amount.wrapping_neg());
+    }
+
+    fn remove_account(&mut self, slot: u32) {
+        let account = &self.accounts.slots[slot];
+        let owner = &self.owners.slots[account.owner.get()];
+        self.sub_accounts.remove(&self.accounts.slots, slot);
+        self.accounts.remove(&owner.accounts, self.address_hash(account), slot);
+    }
+
+    #[inline]
+    fn address_hash(&self, account: &AccountRecord) -> u64 {
+        let owner = &self.owners.slots[account.owner.get()];
+        self.hasher.address(&address_of(account, owner), owner.asset.get())
     }
 
     /// Ends a round: gives new owners leaves, drops emptied ones, and writes the payouts.
@@ -298,8 +322,13 @@ impl Book {
     }
 
     #[inline]
-    fn find_account(&self, address: &Address, Asset(asset): Asset) -> Option<u32> {
-        self.accounts.find(self.hasher.address(address, asset), |found| {
+    fn find_account(&self, address: &Address, asset: Asset) -> Option<u32> {
+        self.find_account_by(self.hasher.address(address, asset.0), address, asset)
+    }
+
+    #[inline]
+    fn find_account_by(&self, hash: u64, address: &Address, Asset(asset): Asset) -> Option<u32> {
+        self.accounts.find(hash, |found| {
             let owner = &self.owners.slots[found.owner.get()];
             (found.has_key.get() != 0) == address.account.is_some()
                 && address.account.as_ref().is_none_or(|key| found.key.is(&key.0))
@@ -314,13 +343,21 @@ impl Book {
         })
     }
 
+    /// Makes its record, if there is none.
+    #[inline]
+    fn account_for(&mut self, entry: &Entry) -> u32 {
+        self.find_account(&entry.address, entry.asset).unwrap_or_else(|| self.add_account(entry))
+    }
+
     fn add_account(&mut self, entry @ Entry { address, asset, .. }: &Entry) -> u32 {
         let owner = self.owner_of(entry);
         let fill =
             |it: &AccountRecord| it.fill(address.account.map(|key| key.0), address.number, owner);
         let hash = self.hasher.address(address, asset.0);
         let slot = self.accounts.insert(&self.owners.slots[owner].accounts, hash, fill);
-        self.sub_accounts.add(&self.accounts.slots, slot);
+        if !self.sub_accounts.is_empty() {
+            self.sub_accounts.add(&self.accounts.slots, slot);
+        }
         slot
     }
 

@@ -7,8 +7,7 @@
 use wide::u32x8;
 
 use crate::in_order::map_all;
-use crate::records::NO_SLOT;
-use crate::shared::{Requests, prefetch};
+use crate::shared::prefetch;
 
 const SHARDS: usize = 512;
 const BUCKET_CELLS: usize = 7;
@@ -18,6 +17,9 @@ const MAX_LOAD: usize = 4;
 const EMPTY: u32 = 0;
 /// A thread builds so many shards of a restored index in a row.
 const BUILT_TOGETHER: usize = 16;
+/// A batch's changes are made in so many groups.
+pub const GROUPS: usize = 8;
+const GROUP_SHARDS: usize = SHARDS / GROUPS;
 
 pub struct Index {
     shards: Box<[Shard; SHARDS]>,
@@ -63,6 +65,9 @@ impl Unplaced {
     }
 }
 
+/// Some shards, which one thread can change while others change the rest.
+pub struct Group<'a>(&'a mut [Shard]);
+
 impl Default for Index {
     fn default() -> Self {
         Self { shards: Box::new(std::array::from_fn(|_| Shard::default())) }
@@ -98,35 +103,7 @@ impl Index {
     }
 
     #[inline(always)]
-    pub fn want(&self, hash: u64, wanted: &mut Requests) {
-        let (number, tag) = split(hash);
-        let shard = &self.shards[number];
-        shard.buckets.get(shard.home(tag)).inspect(|it| wanted.add(*it));
-    }
-
-    /// The slot that most likely has this hash, if that is in its home. Or else `NO_SLOT`, and the
-    /// next bucket is wanted.
-    #[inline(always)]
-    pub fn likely(&self, hash: u64, wanted: &mut Requests) -> u32 {
-        let (number, tag) = split(hash);
-        let (shard, home) = (&self.shards[number], self.shards[number].home(tag));
-        let Some(bucket) = shard.buckets.get(home) else { return NO_SLOT };
-        let Some(cell) = bucket.cells(tag).next() else {
-            wanted.add(&shard.buckets[shard.after(home)]);
-            return NO_SLOT;
-        };
-        bucket.slots[cell]
-    }
-
-    #[inline(always)]
-    pub fn find(&self, hash: u64, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let (at, cell) = self.locate(hash, is_match)?;
-        Some(self.shards[split(hash).0].buckets[at].slots[cell])
-    }
-
-    /// Its bucket, and its cell there.
-    #[inline(always)]
-    fn locate(&self, hash: u64, mut is_match: impl FnMut(u32) -> bool) -> Option<(usize, usize)> {
+    pub fn find(&self, hash: u64, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let (number, tag) = split(hash);
         let shard = &self.shards[number];
         let mut at = shard.home(tag);
@@ -134,7 +111,7 @@ impl Index {
             let bucket = &shard.buckets[at];
             for cell in bucket.cells(tag) {
                 if is_match(bucket.slots[cell]) {
-                    return Some((at, cell));
+                    return Some(bucket.slots[cell]);
                 }
             }
             if bucket.passed == 0 {
@@ -148,41 +125,41 @@ impl Index {
     #[inline]
     pub fn insert(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
-        let shard = &mut self.shards[number];
-        shard.used += 1;
-        match shard.buckets.len() {
-            buckets if shard.used <= buckets * MAX_LOAD => {}
-            0 => shard.resize(1),
-            8 => shard.resize(staggered(16, number)),
-            buckets => shard.resize(buckets + buckets.div_ceil(2)),
-        }
-        shard.place(tag, slot);
-    }
-
-    /// Does nothing unless the hash has the `old` slot.
-    #[inline]
-    pub fn replace(&mut self, hash: u64, old: u32, new: u32) {
-        if let Some((at, cell)) = self.locate(hash, |slot| slot == old) {
-            self.shards[split(hash).0].buckets[at].slots[cell] = new;
-        }
+        self.shards[number].insert(number, tag, slot);
     }
 
     /// The slot must have been inserted with this hash.
     #[inline]
     pub fn remove(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
-        let shard = &mut self.shards[number];
-        shard.used -= 1;
-        let mut at = shard.home(tag);
-        loop {
-            let bucket = &mut shard.buckets[at];
-            if let Some(cell) = bucket.cells(tag).find(|&it| bucket.slots[it] == slot) {
-                bucket.tags[cell] = EMPTY;
-                return;
-            }
-            bucket.passed = bucket.passed.checked_sub(1).expect("the index has lost a slot");
-            at = shard.after(at);
-        }
+        self.shards[number].remove(tag, slot);
+    }
+
+    pub fn groups(&mut self) -> impl Iterator<Item = Group<'_>> {
+        self.shards.chunks_mut(GROUP_SHARDS).map(Group)
+    }
+}
+
+impl Group<'_> {
+    /// The place of the one that has this hash.
+    #[inline]
+    pub fn of(hash: u64) -> usize {
+        split(hash).0 / GROUP_SHARDS
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        let (number, tag) = split(hash);
+        let shard = &self.0[number % GROUP_SHARDS];
+        shard.buckets.get(shard.home(tag)).inspect(|it| prefetch(*it));
+    }
+
+    /// Inserts the slot if it `is_new`, and else removes it.
+    #[inline]
+    pub fn change(&mut self, hash: u64, slot: u32, is_new: bool) {
+        let (number, tag) = split(hash);
+        let shard = &mut self.0[number % GROUP_SHARDS];
+        if is_new { shard.insert(number, tag, slot) } else { shard.remove(tag, slot) }
     }
 }
 
@@ -222,6 +199,34 @@ impl Shard {
     #[inline]
     fn after(&self, at: usize) -> usize {
         if at + 1 == self.buckets.len() { 0 } else { at + 1 }
+    }
+
+    /// `number` is the shard's own.
+    #[inline]
+    fn insert(&mut self, number: usize, tag: u32, slot: u32) {
+        self.used += 1;
+        match self.buckets.len() {
+            buckets if self.used <= buckets * MAX_LOAD => {}
+            0 => self.resize(1),
+            8 => self.resize(staggered(16, number)),
+            buckets => self.resize(buckets + buckets.div_ceil(2)),
+        }
+        self.place(tag, slot);
+    }
+
+    #[inline]
+    fn remove(&mut self, tag: u32, slot: u32) {
+        self.used -= 1;
+        let mut at = self.home(tag);
+        loop {
+            let bucket = &mut self.buckets[at];
+            if let Some(cell) = bucket.cells(tag).find(|&it| bucket.slots[it] == slot) {
+                bucket.tags[cell] = EMPTY;
+                return;
+            }
+            bucket.passed = bucket.passed.checked_sub(1).expect("the index has lost a slot");
+            at = self.after(at);
+        }
     }
 
     #[inline]

@@ -1,7 +1,6 @@
 //! What logged transfers spend and make, in plain lists.
 //!
-//! Other threads read the transfers' bytes, so the one that runs the rounds again need not. It can also
-//! see far enough ahead in these lists to load each record before it is needed.
+//! Other threads read the transfers' bytes, so the one that runs the rounds again need not.
 
 use std::ops::Range;
 

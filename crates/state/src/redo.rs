@@ -3,11 +3,10 @@
 //! Hashing is a third of a round's work, and its results are in the logged headers. So the roots are
 //! taken from those, and all else in each header must come out the same. The two roots over the
 //! state are checked once, after the last round. A transfer that was applied is not judged again, and
-//! a [`Finder`] keeps the entries' index meanwhile.
+//! the book takes them in batches, most of whose work all threads share.
 
 mod recalled;
 
-use std::collections::VecDeque;
 use std::io;
 use std::iter::Peekable;
 use std::ops::Range;
@@ -15,17 +14,25 @@ use std::sync::Arc;
 
 use headwater_format::{Hash, Header, Manifest, Round, RoundInputs};
 use headwater_mutants::mutant;
-use parking_lot::Mutex;
+use prefetch_index::prefetch_index;
 
 use self::recalled::Prepared;
 pub use self::recalled::{Logged, Recalled};
-use crate::book::{Book, Finder, Found, Lookahead};
+use crate::book::{Book, Listed};
 use crate::moves::{Kind, Move, Moves, Span};
 use crate::round::{Run, Spent};
-use crate::{State, map_in_order, recall_checks};
+use crate::shared::prefetch_all;
+use crate::{State, recall_checks, threads_for};
 
-/// With fewer in their lists, rounds gain nothing from a second thread.
-const MANY_OUTPUTS: usize = 256;
+/// A batch ends once it spends and makes so many entries. It and its rounds then take about 50 MB.
+const BATCH_ENTRIES: usize = 200_000;
+/// A round's seals and header take as much memory as so many.
+const ROUND_ENTRIES: usize = 40;
+/// With fewer, it gains nothing from other threads.
+const MANY_ENTRIES: usize = 5_000;
+
+/// The lists are requested so many items before they are needed, as other cores have written them.
+const AHEAD: usize = 16;
 
 /// Rounds whose moves lie in a row.
 struct Series {
@@ -34,10 +41,10 @@ struct Series {
     transfers: Range<usize>,
 }
 
-/// What a finder is asked to do. It must keep to their order.
-enum Task {
-    Find(Arc<Moves>, Range<usize>),
-    Place(Vec<u32>),
+#[derive(Default)]
+struct Batch {
+    series: Vec<Series>,
+    entries: usize,
 }
 
 fn differs(logged: &Header) -> io::Error {
@@ -48,18 +55,11 @@ fn require_same(own: &Header, logged: &Header) -> io::Result<()> {
     if own == logged { Ok(()) } else { Err(differs(logged)) }
 }
 
-/// Whether the round is among many moves. None unless it has been read, and is all in those.
-fn is_long(round: &io::Result<Recalled>) -> Option<bool> {
-    let Prepared { moves, transfers, .. } = round.as_ref().ok()?.round();
-    transfers.as_ref().map(|_| moves.made.len() >= MANY_OUTPUTS)
-}
-
 impl Series {
-    fn take(
-        rounds: &mut Peekable<impl Iterator<Item = io::Result<Recalled>>>,
-        long: bool,
-    ) -> Option<Self> {
-        let mut taken = vec![rounds.next_if(|it| is_long(it) == Some(long))?.ok()?];
+    /// None unless the next round has been read, and is all in its moves.
+    fn take(rounds: &mut Peekable<impl Iterator<Item = io::Result<Recalled>>>) -> Option<Self> {
+        let is_listed = |it: &Recalled| it.round().transfers.is_some();
+        let mut taken = vec![rounds.next_if(|it| it.as_ref().is_ok_and(is_listed))?.ok()?];
         while let Some(Ok(next)) =
             rounds.next_if(|it| it.as_ref().is_ok_and(|it| it.follows(&taken[taken.len() - 1])))
         {
@@ -69,17 +69,22 @@ impl Series {
         let transfers = first.transfers.as_ref()?.start..last.transfers.as_ref()?.end;
         Some(Self { moves: first.moves.clone(), transfers, rounds: taken })
     }
+
+    fn listed(&self) -> Listed<'_> {
+        let Span { spent, made } = Span::of(&self.moves.transfers[self.transfers.clone()]);
+        (&self.moves.spent[spent], &self.moves.made[made])
+    }
 }
 
-impl Task {
-    fn do_with(self, finder: &mut Finder) -> Option<Vec<Found>> {
-        match self {
-            Self::Find(moves, transfers) => {
-                return Some(finder.find(&moves, &moves.transfers[transfers]));
-            }
-            Self::Place(slots) => finder.place(&slots),
-        }
-        None
+impl Batch {
+    /// False if it is full, or the next round can be in none.
+    fn grow(&mut self, rounds: &mut Peekable<impl Iterator<Item = io::Result<Recalled>>>) -> bool {
+        let next = (self.entries < BATCH_ENTRIES).then(|| Series::take(rounds));
+        let Some(series) = next.flatten() else { return false };
+        let (spent, made) = series.listed();
+        self.entries += spent.len() + made.len() + series.rounds.len() * ROUND_ENTRIES;
+        self.series.push(series);
+        true
     }
 }
 
@@ -102,60 +107,45 @@ impl State {
     /// Runs the next rounds for their effect on the state alone. After an error that is of no use.
     pub fn redo(&mut self, rounds: impl Iterator<Item = io::Result<Recalled>>) -> io::Result<()> {
         let mut rounds = rounds.peekable();
-        while let Some(next) = rounds.peek() {
-            match is_long(next) {
-                Some(long) => {
-                    self.redo_all(std::iter::from_fn(|| Series::take(&mut rounds, long)), long)?
-                }
-                None => drop(self.run_again(rounds.next().expect("there is a next one")?)?),
+        let mut next = Batch::default();
+        loop {
+            while next.grow(&mut rounds) {}
+            if !next.series.is_empty() {
+                // The threads that read have work only as rounds are taken from them.
+                self.redo_batch(std::mem::take(&mut next), || _ = next.grow(&mut rounds))?;
+            } else if let Some(round) = rounds.next() {
+                self.run_again(round?)?;
+            } else {
+                break;
             }
         }
+        self.book.end_batches();
         let mut own = self.header.clone();
         self.book.write_root(&mut own);
         self.accounts.write_root(&mut own, &self.steps);
         require_same(&own, &self.header)
     }
 
-    fn redo_all(&mut self, all: impl Iterator<Item = Series>, is_long: bool) -> io::Result<()> {
-        let (finder, mut hash) = (Mutex::new(self.book.lend_index()), self.header.hash());
-        let (tasks, answers) = (Mutex::new(VecDeque::new()), Mutex::new(VecDeque::new()));
-        let next_task = || tasks.lock().pop_front();
-        let ask = |it: &Series| {
-            tasks.lock().push_back(Task::Find(it.moves.clone(), it.transfers.clone()))
-        };
-        // Either thread may come first. Each call gives the oldest answer that is still owed.
-        let answer_one = |series| {
-            let mut finder = finder.lock();
-            let found =
-                std::iter::from_fn(next_task).find_map(|task: Task| task.do_with(&mut finder));
-            answers.lock().extend(found);
-            series
-        };
-        map_in_order(is_long.into(), all.inspect(ask), answer_one, |all| {
-            for series in all {
-                let found = answers.lock().pop_front().expect("each series so far has its answer");
-                let placed = self.book.new_slots().len();
-                self.redo_series(&series, &found, &mut hash)?;
-                tasks.lock().push_back(Task::Place(self.book.new_slots()[placed..].to_vec()));
-            }
-            io::Result::Ok(())
-        })?;
-        let mut finder = finder.into_inner();
-        tasks.into_inner().into_iter().for_each(|task| _ = task.do_with(&mut finder));
-        self.book.take_index_back(finder);
+    fn redo_batch(&mut self, batch: Batch, mut read_on: impl FnMut()) -> io::Result<()> {
+        let threads = threads_for(batch.entries >= MANY_ENTRIES);
+        self.book.begin_batch(threads, &Vec::from_iter(batch.series.iter().map(Series::listed)));
+        let (mut hash, mut inputs) = (self.header.hash(), 0);
+        for series in batch.series {
+            read_on();
+            self.redo_series(&series, &mut inputs, &mut hash)?;
+        }
+        self.book.end_batch(threads);
         Ok(())
     }
 
-    /// `hash` is that of the state's header.
+    /// `passed` counts the batch's inputs so far, and `hash` is that of the state's header.
     fn redo_series(
         &mut self,
         series: &Series,
-        mut found: &[Found],
+        passed: &mut usize,
         hash: &mut Hash,
     ) -> io::Result<()> {
         let (moves, mut spent) = (&*series.moves, Spent::default());
-        let made = Span::of(&moves.transfers[series.transfers.clone()]).made;
-        let mut lookahead = Lookahead::new(found, &moves.made[made]);
         for round in series.rounds.iter().map(Recalled::round) {
             let Prepared { header, inputs, digest, transfers, .. } = round;
             let previous = std::mem::replace(hash, round.hash);
@@ -164,11 +154,10 @@ impl State {
             self.advance(inputs, header.ledger_height, |state| {
                 let mut applied = 0;
                 for transfer in &moves.transfers[transfers.clone().unwrap_or_default()] {
-                    let own =
-                        found.split_off(..transfer.spent().len()).expect("each input has one");
-                    lookahead.pass(&state.book, own.len(), transfer.made().len());
-                    let is_applied = state.redo_transfer(moves, transfer, own, &mut spent);
-                    // The finder has gone by the log.
+                    prefetch_index(std::slice::from_ref(transfer), AHEAD);
+                    let is_applied = state.redo_transfer(moves, transfer, *passed, &mut spent);
+                    *passed += transfer.spent().len();
+                    // The batch has gone by the log.
                     is_as_logged = is_applied != matches!(transfer.kind, Kind::Skipped(_))
                         || mutant("redo-any-verdict");
                     if !is_as_logged {
@@ -186,29 +175,32 @@ impl State {
         Ok(())
     }
 
-    /// False if it is skipped.
+    /// False if it is skipped. Its inputs come after so many of the batch's.
     #[inline]
     fn redo_transfer(
         &mut self,
         moves: &Moves,
         transfer: &Move,
-        found: &[Found],
+        passed: usize,
         spent: &mut Spent,
     ) -> bool {
-        let (lane, ids) = (transfer.lane.into(), moves.spent[transfer.spent()].iter());
-        if spent.begin(ids.zip(found).map(|(id, &found)| self.book.found_slot(id, found))).is_err()
-        {
+        let (lane, inputs) = (transfer.lane.into(), transfer.spent());
+        let is_skipped = matches!(transfer.kind, Kind::Skipped(_));
+        let find = |(place, at)| self.book.find_input(place, &moves.spent[at..], is_skipped);
+        if spent.begin((passed..).zip(inputs).map(find)).is_err() {
             return false;
         }
         let (place, mut run) = match transfer.kind {
             Kind::Applied(place) => (place, Run::Applying),
             Kind::Skipped(place) => (place, Run::Judging),
             Kind::Payment => {
-                self.move_money(
-                    lane,
-                    moves.made[transfer.made()].iter().map(|it| (&it.0, &it.1)),
-                    spent,
-                );
+                self.move_money(lane, transfer.made(), spent, |book, at, charge| {
+                    // Only a new account's address is read.
+                    if book.will_open_an_account(AHEAD) {
+                        moves.made.get(at + AHEAD).inspect(|it| prefetch_all(*it));
+                    }
+                    book.add_entry(&moves.made[at].0, &moves.made[at].1.entry, charge)
+                });
                 return true;
             }
         };

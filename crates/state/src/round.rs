@@ -1,15 +1,13 @@
 //! The rules of one round.
 
-use std::borrow::Borrow;
-
 use headwater_format::{
-    BodyView, Chunk, Debit, Entry, EntryId, HeadEntry, HeadEvent, Header, Invalid, OutputView,
-    Parcel, Round, RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order,
+    BodyView, Chunk, Debit, Entry, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel,
+    Round, RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order,
     next_ledger_height, sealed_version,
 };
 use headwater_mutants::mutant;
 
-use crate::book::Slot;
+use crate::book::{Book, Slot};
 use crate::checked::{Checked, Sound, recall_checks, take_group};
 use crate::records::Charge;
 use crate::roots::Applied;
@@ -19,6 +17,7 @@ use crate::{Room, State};
 pub(crate) enum Run<'a> {
     /// It is judged, and noted for the header's roots as the one at this position.
     Noting(&'a mut Applied, u32),
+    /// It is only judged, as a certified round has skipped it.
     Judging,
     /// A certified round has applied it.
     Applying,
@@ -205,7 +204,9 @@ impl State {
             spent.entries.extend(spent.slots.iter().map(|&slot| self.book.entry_in(slot)));
             self.judge(lane, sound, &spent.entries)?;
         }
-        self.apply(lane, id, sound, spent);
+        if !matches!(run, Run::Judging) {
+            self.apply(lane, id, sound, spent);
+        }
         if let Run::Noting(applied, position) = run {
             applied.push(&self.header, id, sound.transfer.witnesses);
             let ids = sound.transfer.body.money_inputs();
@@ -251,25 +252,28 @@ impl State {
             self.accounts.apply(id, &sound.transfer, self.header.inputs);
             self.records_made[lane] += self.accounts.count() - before;
         }
-        self.move_money(lane, sound.staying().map(|(id, it)| (id, it.head_entry())), spent);
+        self.move_money(lane, sound.staying(), spent, |book, (id, output), charge| {
+            book.add(id, &output.head_entry(), charge)
+        });
         if sound.traits.withdrawals > 0 {
             self.withdraw(is_shared.then_some(lane), body);
         }
     }
 
     #[inline]
-    pub(crate) fn move_money<'a>(
+    pub(crate) fn move_money<T>(
         &mut self,
         lane: usize,
-        made: impl Iterator<Item = (&'a EntryId, impl Borrow<HeadEntry>)>,
+        made: impl Iterator<Item = T>,
         Spent { slots, .. }: &Spent,
+        add: impl Fn(&mut Book, T, Charge),
     ) {
         let added = if self.header.is_v1() { Charge::NONE } else { Charge::to(lane) };
         let mut inputs = slots.iter();
-        for (id, entry) in made {
+        for output in made {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.
             let charge = inputs.next().map_or(added, |&slot| self.book.charge_of(slot));
-            self.book.add(id, entry.borrow(), charge);
+            add(&mut self.book, output, charge);
         }
         slots.iter().for_each(|&slot| self.book.spend(slot));
     }

@@ -3,7 +3,7 @@
 //! These are plain loads and stores, which order nothing. The state's lock orders all other readers,
 //! and [`crate::table`] says what a checkpoint may rely on.
 
-use std::ops::{Index, Range};
+use std::ops::Index;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -50,7 +50,8 @@ fn words(key: &[u8; 32]) -> [u64; 4] {
 impl Key {
     #[inline]
     pub fn get(&self) -> [u8; 32] {
-        bytemuck::cast(self.0.each_ref().map(U64::get))
+        let [a, b, c, d] = &self.0;
+        bytemuck::cast([a.get(), b.get(), c.get(), d.get()])
     }
 
     #[inline]
@@ -71,32 +72,13 @@ pub fn prefetch<T>(value: &T) {
     prefetch_index(std::slice::from_ref(value), 0);
 }
 
-const CACHE_LINE_BYTES: usize = 64;
-
-/// Values that are to be loaded into the cache together.
-#[derive(Default)]
-pub struct Requests(Vec<usize>);
-
-impl Requests {
-    #[inline(always)]
-    pub fn add<T>(&mut self, value: &T) {
-        let address = std::ptr::from_ref(value).addr();
-        self.0.push(address);
-        // It may lie across two cache lines.
-        if size_of::<T>() > align_of::<T>() {
-            self.0.push(address + size_of::<T>() - 1);
-        }
-    }
-
-    pub fn add_all<T>(&mut self, values: &[T]) {
-        let Range { start, end } = values.as_ptr_range();
-        self.0.extend((start.addr()..end.addr()).step_by(CACHE_LINE_BYTES));
-    }
-
-    pub fn make(&mut self) {
-        let anywhere: &[u8] = &[];
-        let origin = anywhere.as_ptr().addr();
-        self.0.drain(..).for_each(|it| prefetch_index(anywhere, it.wrapping_sub(origin)));
+/// The same for all the lines of a value that takes two or three.
+#[inline]
+pub fn prefetch_all<T>(value: &T) {
+    let anywhere: &[u8] = &[];
+    let start = std::ptr::from_ref(value).addr().wrapping_sub(anywhere.as_ptr().addr());
+    for step in [0, size_of::<T>() / 2, size_of::<T>() - 1] {
+        prefetch_index(anywhere, start.wrapping_add(step));
     }
 }
 

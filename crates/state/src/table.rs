@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
+use headwater_mutants::mutant;
+
 pub use self::frozen::FrozenTable;
 use crate::in_order::map_all;
 use crate::index::{Index, Unplaced};
 use crate::records::{List, NO_SLOT, Record};
-use crate::shared::Slots;
+use crate::shared::{Slots, prefetch};
 
 /// One record in this many has a signpost, from which its list can be walked.
 const SIGNPOST_SPACING: u64 = 256;
@@ -28,10 +30,10 @@ pub const GONE: u32 = 3 << 30;
 pub struct Table<T> {
     pub slots: Slots<T>,
     pub index: Index,
-    /// While the index is lent: the slots of the records that have been made since.
-    unindexed: Option<Vec<u32>>,
     /// The last is used first.
     free: Vec<u32>,
+    /// During a batch: those that were free before it. It uses no others.
+    free_before: Option<Vec<u32>>,
     /// Slots that will be free once it thaws.
     held: Vec<u32>,
     /// The last sequence number when it froze. Zero unless it is frozen.
@@ -61,6 +63,14 @@ pub fn page<C, U>(items: impl Iterator<Item = (C, U)>, limit: usize) -> (Vec<U>,
     (shown, None)
 }
 
+/// Empties `more`. The shorter is copied.
+fn join(slots: &mut Vec<u32>, more: &mut Vec<u32>) {
+    if slots.len() < more.len() {
+        std::mem::swap(slots, more);
+    }
+    slots.append(more);
+}
+
 impl<T: Record> Table<T> {
     /// An empty table, whose sequence numbers go on from `last_sequence`.
     pub fn after(last_sequence: u64, expected: u64) -> Self {
@@ -78,7 +88,7 @@ impl<T: Record> Table<T> {
         Self {
             slots,
             index,
-            unindexed: None,
+            free_before: None,
             free,
             held,
             frozen_through,
@@ -89,7 +99,8 @@ impl<T: Record> Table<T> {
     }
 
     pub fn len(&self) -> u32 {
-        self.slots.len() - (self.free.len() + self.held.len()) as u32
+        let free = self.free.len() + self.free_before.as_ref().map_or(0, Vec::len);
+        self.slots.len() - (free + self.held.len()) as u32
     }
 
     pub fn last_sequence(&self) -> u64 {
@@ -109,17 +120,30 @@ impl<T: Record> Table<T> {
     /// Adds a record at the end of its parent's list.
     #[inline]
     pub fn insert(&mut self, list: &List, hash: u64, fill: impl FnOnce(&T)) -> u32 {
-        self.last_sequence += 1;
-        let slot = self.free.pop().unwrap_or_else(|| self.grow(1));
+        let slot = self.next_slot();
         fill(self.slots.append(list, slot, self.last_sequence));
-        match &mut self.unindexed {
-            None => self.index.insert(hash, slot),
-            Some(slots) => slots.push(slot),
-        }
+        self.index.insert(hash, slot);
         if has_signpost(hash) {
             self.signposts.insert((self.slots[slot].parent(), self.last_sequence), slot);
         }
         slot
+    }
+
+    /// A new record's slot and sequence number. The caller must write it, link it and index it.
+    #[inline]
+    pub fn allot(&mut self, hash: u64, parent: u32) -> (u32, u64) {
+        let slot = self.next_slot();
+        if has_signpost(hash) {
+            self.signposts.insert((parent, self.last_sequence), slot);
+        }
+        (slot, self.last_sequence)
+    }
+
+    #[inline]
+    fn next_slot(&mut self) -> u32 {
+        self.last_sequence += 1;
+        let usable = self.free_before.as_mut().filter(|_| !mutant("redo-reuses-slots"));
+        usable.unwrap_or(&mut self.free).pop().unwrap_or_else(|| self.grow(1))
     }
 
     /// Adds so many slots, and returns the first.
@@ -131,34 +155,40 @@ impl<T: Record> Table<T> {
     #[inline]
     pub fn remove(&mut self, list: &List, hash: u64, slot: u32) {
         let record = &self.slots[slot];
-        let link = record.link();
-        let (sequence, previous, next) =
-            (link.sequence.get(), link.previous.get(), link.next.get());
-        self.slots.get(previous).map_or(&list.first, |it| &it.link().next).set(next);
-        self.slots.get(next).map_or(&list.last, |it| &it.link().previous).set(previous);
-        list.len.set(list.len.get() - 1);
-        link.previous.set(self.mark);
+        let mark = self.release(hash, slot, (record.parent(), record.link().sequence.get()));
+        self.slots.unlink(list, slot, mark);
+        self.index.remove(hash, slot);
+    }
+
+    /// Gives up the slot of the record with this parent and sequence number. The caller must take it
+    /// out of the index, and unlink it with the mark that this returns.
+    #[inline]
+    pub fn release(&mut self, hash: u64, slot: u32, (parent, sequence): (u32, u64)) -> u32 {
         if sequence <= self.frozen_through { &mut self.held } else { &mut self.free }.push(slot);
-        if self.unindexed.is_none() {
-            self.index.remove(hash, slot);
-        }
         if has_signpost(hash) {
-            self.signposts.remove(&(record.parent(), sequence));
+            self.signposts.remove(&(parent, sequence));
         }
+        self.mark
     }
 
-    /// It finds nothing meanwhile. The borrower must make each change to the index.
-    pub fn lend_index(&mut self) -> Index {
-        self.unindexed = Some(Vec::new());
-        std::mem::take(&mut self.index)
+    /// No slot that is given up from now on is used again until [`Self::end_batch`].
+    pub fn begin_batch(&mut self) {
+        self.free_before = Some(std::mem::take(&mut self.free));
     }
 
-    pub fn take_index_back(&mut self, index: Index) {
-        (self.index, self.unindexed) = (index, None);
+    #[inline]
+    pub fn is_in_batch(&self) -> bool {
+        self.free_before.is_some()
     }
 
-    pub fn unindexed(&self) -> &[u32] {
-        self.unindexed.as_deref().unwrap_or_default()
+    /// Starts loading the place that says which slot the record after so many more will get.
+    #[inline]
+    pub fn prefetch_free(&self, after: usize) {
+        self.free_before.iter().filter_map(|it| it.iter().nth_back(after)).for_each(prefetch);
+    }
+
+    pub fn end_batch(&mut self) {
+        join(&mut self.free, &mut self.free_before.take().unwrap_or_default());
     }
 
     /// The slots that the next records would get if none were freed, as is likely while it is frozen.
@@ -176,11 +206,7 @@ impl<T: Record> Table<T> {
     /// Call once the [`FrozenTable`] has been dropped.
     pub fn thaw(&mut self) {
         self.frozen_through = 0;
-        // The shorter is copied.
-        if self.free.len() < self.held.len() {
-            std::mem::swap(&mut self.free, &mut self.held);
-        }
-        self.free.append(&mut self.held);
+        join(&mut self.free, &mut self.held);
     }
 
     /// A list's records whose sequence numbers are above a `cursor` from [`page`], in order.
@@ -245,6 +271,16 @@ impl<T: Record> Slots<T> {
         list.last.set(slot);
         list.len.add(1);
         record
+    }
+
+    #[inline]
+    pub fn unlink(&self, list: &List, slot: u32, mark: u32) {
+        let link = self[slot].link();
+        let (previous, next) = (link.previous.get(), link.next.get());
+        self.get(previous).map_or(&list.first, |it| &it.link().next).set(next);
+        self.get(next).map_or(&list.last, |it| &it.link().previous).set(previous);
+        list.len.set(list.len.get() - 1);
+        link.previous.set(mark);
     }
 
     /// Puts all the records of `more` at the end of a list.

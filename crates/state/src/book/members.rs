@@ -81,7 +81,8 @@ impl Book {
             .all
             .iter()
             .filter(|(_, it)| !self.members.contains(&it.0.entry.address.owner));
-        let slots = entries.map(|it| Slot::Entry(it.0)).chain(offers.map(|it| Slot::Offer(*it.0)));
+        let slots =
+            entries.map(|it| Slot::Entry(it.0.into())).chain(offers.map(|it| Slot::Offer(*it.0)));
         Vec::from_iter(slots).into_iter().for_each(|slot| self.spend(slot));
     }
 

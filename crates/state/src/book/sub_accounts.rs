@@ -59,6 +59,10 @@ impl SubAccounts {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.totals.is_empty()
+    }
+
     /// Call once the record is in its list.
     pub fn add(&mut self, slots: &Slots<AccountRecord>, slot: u32) {
         let record = &slots[slot];
@@ -70,8 +74,7 @@ impl SubAccounts {
     /// Call while the record is still in its list.
     pub fn remove(&mut self, slots: &Slots<AccountRecord>, slot: u32) {
         let record = &slots[slot];
-        let follows_one =
-            !self.totals.is_empty() && is_sub_account(slots, record.link.previous.get());
+        let follows_one = !self.is_empty() && is_sub_account(slots, record.link.previous.get());
         if record.number.get() == 0 && !follows_one {
             return;
         }

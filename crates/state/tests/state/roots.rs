@@ -65,10 +65,87 @@ proptest! {
     }
 }
 
-/// A second thread then keeps the index, several runs ahead.
 #[test]
 fn so_does_one_that_redoes_heavy_rounds() {
     (0..3).for_each(|seed| redone_carries_on(seed, 300, 300, 35));
+}
+
+fn whole_image(state: &mut State) -> Vec<Vec<u8>> {
+    state.parting_image().unwrap().rest()
+}
+
+/// With no deposit between them, many rounds are one batch. Entries and accounts come and go within
+/// it, and checkpoints fall due.
+fn redoes_long_batches(seed: u64, owners: u64, size: usize) -> bool {
+    let manifest = manifest(1 << 20, 30);
+    let [mut first, mut again] = [1, 2].map(|it| State::new(&manifest, seed ^ it));
+    let mut traffic = Traffic::new(&manifest, seed, owners, size);
+    (0..3).all(|turn| {
+        let run = |at| {
+            (traffic.has_deposits, traffic.merging) = (at < 8, turn == 1 && at > 22);
+            first.replay(traffic.next_round(&first).0)
+        };
+        let rounds = Vec::from_iter((0..28).map(run));
+        let runs = rounds.chunks(7).map(|run| Recalled::all(run.iter().map(logged).collect()));
+        let is_alike = again.redo(runs.flatten().map(Ok)).is_ok()
+            && image(&mut again) == image(&mut first)
+            && whole_image(&mut again) == whole_image(&mut first)
+            && are_found_alike([&again, &first], &rounds);
+        if is_alike {
+            assert_same_money(&again, &traffic.model, &manifest);
+        }
+        is_alike
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn so_does_one_that_redoes_long_batches(seed: u64, owners in 0..40u64, size in 1..20usize) {
+        prop_assert!(redoes_long_batches(seed, owners, size));
+    }
+}
+
+#[test]
+fn and_batches_that_several_threads_share() {
+    assert!((0..2).all(|seed| redoes_long_batches(seed, 300, 300)));
+}
+
+#[test]
+fn a_batch_must_remember_what_it_has_spent_and_use_no_slot_twice() {
+    let is_right = || redoes_long_batches(0, 20, 16);
+    assert!(is_right());
+    for mutant in ["redo-forgets-what-is-spent", "redo-reuses-slots"] {
+        assert_ne!(with_mutant(mutant, is_right), Some(true), "{mutant}");
+    }
+}
+
+/// Each round spends all that the last one made, and empties every account. Three fill a batch.
+#[test]
+fn one_batch_follows_another() {
+    const WIDTH: usize = 100;
+    let manifest = manifest(1 << 20, 1 << 20);
+    let (mut first, owner) = (State::new(&manifest, 0), made_up_key(0));
+    let address = |number: usize| Address::new(owner, Some(made_up_key(number as u64)));
+    let (mut inputs, entries) = (empty_round(first.header(), 1), 400 * WIDTH);
+    inputs.events.push(absorbed(1, 0, vec![Entry::new(1, address(0)); entries]));
+    let mut ids = Vec::from_iter((0..entries).map(|it| EntryId::of_deposit(deposit_id(0), it)));
+    let mut rounds = vec![first.replay(inputs)];
+    for turn in 1..=7 {
+        let outputs = || (0..WIDTH).map(|it| Output::new(1, address(turn % 2 * WIDTH + it)));
+        let pay = |ids: &[EntryId]| Body::new(ids.to_vec(), outputs().collect());
+        let bodies = Vec::from_iter(ids.chunks(WIDTH).map(pay));
+        let made = |id| (0..WIDTH).map(move |index| EntryId::of_output(id, index));
+        ids = bodies.iter().map(Body::id).flat_map(made).collect();
+        let transfers = Vec::from_iter(bodies.into_iter().map(|it| unsigned(it, [owner])));
+        rounds.push(replay_lane(&mut first, &transfers));
+        assert_eq!(first.header().transfer_count as usize, transfers.len());
+    }
+    let mut again = State::new(&manifest, 1);
+    again.redo(rounds.iter().flat_map(|it| Recalled::all(vec![logged(it)])).map(Ok)).unwrap();
+    assert!(whole_image(&mut again) == whole_image(&mut first));
+    assert!(are_found_alike([&again, &first], &rounds));
 }
 
 /// A deposit, and a round in which each of its entries goes to a new owner.

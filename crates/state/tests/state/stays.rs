@@ -261,8 +261,8 @@ fn what_a_stay_has_paid_out_is_not_found_after_a_restart() {
     let finds_the_same = || {
         let mut again = State::new(&next, 2);
         let recall = |it: &Round| Ok(Recalled::new(it.header.clone(), it.inputs.clone()));
-        again.redo(rounds.iter().map(recall)).unwrap();
-        ids.iter().all(|id| again.entry(id) == state.entry(id))
+        again.redo(rounds.iter().map(recall)).is_ok()
+            && ids.iter().all(|id| again.entry(id) == state.entry(id))
     };
     assert!(finds_the_same());
     assert_eq!(with_mutant("redo-a-stay-as-moves", finds_the_same), Some(false));

@@ -17,6 +17,7 @@ pub struct Traffic {
     pub size: usize,
     /// While set, transfers gather entries at one member, so that other owners leave the tree.
     pub merging: bool,
+    pub has_deposits: bool,
     /// The rounds up to this one are of version 1.
     pub last_of_version_1: u64,
     /// And then those up to this one of version 2.
@@ -36,6 +37,7 @@ impl Traffic {
             model: Model::new(manifest),
             size,
             merging: false,
+            has_deposits: true,
             last_of_version_1: 0,
             last_of_version_2: 0,
             is_trading: false,
@@ -67,7 +69,7 @@ impl Traffic {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());
             let kind = EventKind::WithdrawalsPaid { count: count as u64 };
             inputs.events.extend(self.rng.random_bool(0.2).then_some(HeadEvent { height, kind }));
-            if !self.merging {
+            if self.has_deposits && !self.merging {
                 let asset = if is_old { Asset::COIN } else { self.asset() };
                 let entries = (0..self.rng.random_range(1..=4 * self.size))
                     .map(|_| (self.rng.random_range(1..999), self.address()))
