@@ -38,7 +38,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let list = HeadList::read(&args.file)?;
     super::block_on(async {
         if args.serve {
-            return serve(list, &args, out).await;
+            return serve(list, out).await;
         }
         let rows = row::worst_first(join_all(list.heads.iter().map(Head::ask)).await.iter());
         out.result(&rows, row::table(&rows));
@@ -46,11 +46,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     })
 }
 
-async fn serve(list: HeadList, args: &Args, out: Output) -> Result<()> {
+async fn serve(list: HeadList, out: Output) -> Result<()> {
     let stop = super::stop_signal()?;
     let api = list.api.context("--serve needs an `[api]` table, with `listen` and `tokens`")?;
     let server = Server::bind(&api).await.context("`api`")?;
-    server.reload_tokens_from(&args.file)?;
+    server.reload_from(list.settings, &[])?;
     // Each head is asked by a task of its own, so that a silent one delays no other.
     let newest: Newest = join_all(list.heads.into_iter().map(follow)).await.into();
     let data = Router::new()

@@ -1,12 +1,13 @@
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{ExitKit, KIT_FILE, read_key};
 use headwater_format::SecretKey;
 use headwater_node::{Setup, release};
 use headwater_release::{Folder, Image, Program};
 use serde_json::json;
 
+use crate::arguments::WrongUsage;
 use crate::output::Output;
 use crate::signals::Signals;
 
@@ -68,6 +69,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Step::Stage { binary, target, fuel_key } => {
             let fuel = match target.path.is_dir() {
                 true => read_key(&fuel_key.context("give the watchtower's --fuel-key")?)?,
+                false if fuel_key.is_some() => {
+                    bail!(WrongUsage("--fuel-key is for a watchtower: a node's file names its own"))
+                }
                 false => Setup::load(&target.path)?.fuel_key,
             };
             let staged =

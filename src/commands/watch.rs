@@ -3,8 +3,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_http::{Listener, ServiceUrl, TlsFiles, Token, may_listen, on_hangup};
+use headwater_files::{read_key, read_manifest};
+use headwater_http::{
+    Listener, ServiceUrl, TlsFiles, Token, may_listen, on_hangup, report_changes,
+};
 use headwater_ledger_net::LedgerClient;
 use headwater_release::{Folder, Image};
 use headwater_tower::{Tower, TowerConfig, guard_early};
@@ -13,20 +15,22 @@ use serde_json::json;
 use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
 
-use super::client::LedgerArgs;
 use super::upgrade::run_guard;
 use super::watch_token::DefaultToken;
 use crate::output::Output;
 
 const TOKEN_RETRY: Duration = Duration::from_secs(1);
+const LEDGER_VARIABLE: &str = "HEADWATER_LEDGER_URL";
+/// A reload takes these up. A change to any other is reported.
+const RELOADED: &[&str] = &["token_file", "tls", "ledger_ca_file"];
 
 /// Run a watchtower: it keeps a member's newest certificate, and contests and settles alone.
 ///
 /// Run it on another machine than the member's node. It needs no key of the member's.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// The TOML file that `headwater configure --tower` wrote, in place of all the options.
-    #[arg(conflicts_with_all = ["manifest", "fuel_key", "data", "listen", "token_file", "tls_certificate", "tls_key"])]
+    #[arg(conflicts_with_all = ["manifest", "fuel_key", "data", "listen", "token_file", "tls_certificate", "tls_key", "ledger", "ledger_ca_file"])]
     config: Option<PathBuf>,
     /// The head's manifest.
     #[arg(long, value_name = "FILE", required_unless_present = "config")]
@@ -49,8 +53,13 @@ pub struct Args {
     /// In PEM.
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
-    #[command(flatten)]
-    ledger: LedgerArgs,
+    // The parser is not told of these two variables, as it would refuse them beside a file too.
+    /// The main ledger. Several URLs of it may be given, with commas between them. [env: HEADWATER_LEDGER_URL]
+    #[arg(long, value_name = "URL")]
+    ledger: Option<ServiceUrl>,
+    /// For an https ledger: the PEM certificate to trust, instead of the system's. [env: HEADWATER_LEDGER_CA_FILE]
+    #[arg(long, value_name = "FILE")]
+    ledger_ca_file: Option<PathBuf>,
 }
 
 /// The options, from the command line or from a file.
@@ -61,8 +70,9 @@ struct Settings {
     listen: SocketAddr,
     token_file: Option<PathBuf>,
     tls: Option<TlsFiles>,
-    /// Its error waits, so that the manifest and the fuel key can be read without it.
-    ledger: Result<LedgerClient>,
+    ledger: Option<ServiceUrl>,
+    ledger_ca_file: Option<PathBuf>,
+    file: Option<headwater_files::Settings>,
 }
 
 #[serde_as]
@@ -86,7 +96,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         || read_key(&args.settings()?.fuel_key),
         || match crate::arguments::is_trial() {
             true => check_start(args.settings()?).map(|()| None),
-            false => watch(args.settings()?, out),
+            false => watch(&args, out),
         },
     )
 }
@@ -97,6 +107,7 @@ impl Args {
             return Settings::read(path);
         }
         let required = |path: &Option<PathBuf>| path.clone().expect("the parser requires it");
+        let ca_file = std::env::var_os("HEADWATER_LEDGER_CA_FILE").filter(|it| !it.is_empty());
         let tls = self.tls_certificate.clone().zip(self.tls_key.clone());
         Ok(Settings {
             manifest: required(&self.manifest),
@@ -105,18 +116,32 @@ impl Args {
             listen: self.listen,
             token_file: self.token_file.clone(),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
-            ledger: self.ledger.client(),
+            ledger: self.ledger.clone().or_else(ledger_of_environment),
+            ledger_ca_file: self.ledger_ca_file.clone().or(ca_file.map(PathBuf::from)),
+            file: None,
         })
     }
 }
 
+fn ledger_of_environment() -> Option<ServiceUrl> {
+    std::env::var(LEDGER_VARIABLE).ok().filter(|it| !it.is_empty()).as_ref().map(Into::into)
+}
+
 impl Settings {
+    fn ledger_url(&self) -> Result<&ServiceUrl> {
+        let url = self.ledger.as_ref();
+        url.context("this needs the main ledger: set --ledger or HEADWATER_LEDGER_URL")
+    }
+
+    fn ledger(&self) -> Result<LedgerClient> {
+        LedgerClient::new(self.ledger_url()?, self.ledger_ca_file.as_deref()).context("`ledger`")
+    }
+
     /// Relative paths in the file start at its folder.
     fn read(path: &Path) -> Result<Self> {
-        let (mut file, folder): (File, _) = (read_toml(path)?, path.parent().unwrap_or(path));
+        let (mut file, as_read): (File, _) = headwater_files::Settings::read(path)?;
+        let folder = path.parent().unwrap_or(path);
         file.tls.iter_mut().for_each(|tls| tls.resolve_paths(folder));
-        let ca_file = file.ledger_ca_file.map(|it| folder.join(it));
-        let ledger = LedgerClient::new(ServiceUrl::list(&file.ledger), ca_file.as_deref());
         Ok(Self {
             manifest: folder.join(file.manifest),
             fuel_key: folder.join(file.fuel_key),
@@ -124,7 +149,9 @@ impl Settings {
             listen: file.listen,
             token_file: file.token_file.map(|it| folder.join(it)),
             tls: file.tls,
-            ledger: ledger.with_context(|| format!("{}: `ledger`", path.display())),
+            ledger: Some(ServiceUrl::list(&file.ledger)),
+            ledger_ca_file: file.ledger_ca_file.map(|it| folder.join(it)),
+            file: Some(as_read),
         })
     }
 }
@@ -133,17 +160,24 @@ impl Settings {
 fn check_start(args: Settings) -> Result<()> {
     read_manifest(&args.manifest)?;
     read_key(&args.fuel_key)?;
-    args.ledger?;
+    args.ledger()?;
     args.token_file.as_deref().map(Token::read).transpose()?;
     Listener::check(args.listen, args.tls.as_ref())?;
     may_listen(args.listen)
 }
 
-fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
+fn watch(source: &Args, out: Output) -> Result<Option<Image>> {
+    let args = source.settings()?;
     let runtime = tokio::runtime::Runtime::new()?;
     let shutdown = runtime.block_on(async { super::stop_signal() })?;
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
-    let (head, ledger) = (manifest.head_id(), args.ledger?);
+    let (head, ledger) = (manifest.head_id(), args.ledger()?);
+    let (used, set) = (args.ledger_url()?, ledger_of_environment());
+    if args.file.is_some()
+        && set.iter().flat_map(ServiceUrl::each).any(|it| !used.each().contains(&it))
+    {
+        tracing::warn!("{LEDGER_VARIABLE} does not count beside a file, whose `ledger` is {used}");
+    }
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
     let release = headwater_node::release();
     if let Some(program) =
@@ -151,17 +185,16 @@ fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
     {
         return Ok(Some(program));
     }
-    let default =
-        args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key, head));
-    let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
+    let default = DefaultToken::new(&args.data, &args.fuel_key, head);
     // A contest needs no token, so damage in the data folder must not end the process.
     let complain = |error: &anyhow::Error| {
         tracing::error!("the watchtower guards, but lets nobody in until it has a token: {error:#}")
     };
-    let (current, token) = watch::channel(match &default {
-        Some(default) => default.open().inspect_err(complain).ok(),
-        None => Some(Token::read(&token_file)?),
+    let (current, token) = watch::channel(match &args.token_file {
+        None => default.open().inspect_err(complain).ok(),
+        Some(file) => Some(Token::read(file)?),
     });
+    let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
     let reloaded = ledger.clone();
     let config = TowerConfig {
         manifest,
@@ -174,9 +207,11 @@ fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
         token,
     };
     super::block_on_runtime(runtime, async {
-        let (file, has_token) = (token_file.clone(), current.borrow().is_some());
+        let (for_token, for_ledger, for_tls) = (source.clone(), source.clone(), source.clone());
+        let has_token = current.borrow().is_some();
         let reload = move || {
-            let new = default.as_ref().map_or_else(|| Token::read(&file), DefaultToken::open)?;
+            let file = for_token.settings()?.token_file;
+            let new = file.map_or_else(|| default.open(), |it| Token::read(&it))?;
             let id = Some(new.id());
             current.send_if_modified(|old| old.replace(new).map(|old| old.id()) != id);
             Ok(())
@@ -190,8 +225,13 @@ fn watch(args: Settings, out: Output) -> Result<Option<Image>> {
             })?;
         }
         on_hangup("the token", reload)?;
-        on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
+        on_hangup("the main ledger's authorities", move || {
+            let now = for_ledger.settings()?;
+            reloaded.read_authorities_again(now.ledger_url()?, now.ledger_ca_file.as_deref())
+        })?;
         let tower = Tower::bind(config).await?;
+        tower.listener().reload_tls(move || Ok(for_tls.settings()?.tls))?;
+        args.file.map(|file| report_changes(file, RELOADED)).transpose()?;
         drop(early_guard);
         let (url, token_file) = (tower.url(), token_file.display().to_string());
         out.announce(

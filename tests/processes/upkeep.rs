@@ -9,6 +9,7 @@ use anyhow::ensure;
 use headwater_client::api::{ErrorCode, PaymentsQuery, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_devnet::{Signal, wait_for};
+use headwater_files::{Readers, replace};
 use headwater_format::{Address, Answer, Body, Output, SecretKey, encode};
 use headwater_http::Token;
 use tokio::net::UnixDatagram;
@@ -104,7 +105,7 @@ fn write_certificate(folder: &Path, name: &str, not_after: SystemTime) -> u64 {
     details.not_after = not_after.into();
     let certificate = details.self_signed(&key).unwrap().pem();
     std::fs::write(folder.join(format!("{name}.pem")), certificate).unwrap();
-    std::fs::write(folder.join(format!("{name}.key")), key.serialize_pem()).unwrap();
+    replace(&folder.join(format!("{name}.key")), key.serialize_pem(), Readers::OwnerOnly).unwrap();
     not_after.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs()
 }
 
@@ -231,4 +232,14 @@ async fn a_hangup_ends_no_service_that_is_still_reading_its_files() {
         // It goes on to find the file empty.
         assert_eq!(wait_for(None, ended).await.unwrap().code(), Some(1), "{command}");
     }
+}
+
+#[tokio::test]
+async fn a_wallet_names_the_changes_that_a_reload_leaves() {
+    let firm = crate::wallet::firm::Firm::start(0).await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"]["key"] = "../next.key".into();
+    config["named_payees"] = true.into();
+    firm.reload_with(&config);
+    wait_for_log(&firm.process, "a change of `named_payees` needs a restart").await;
 }

@@ -9,6 +9,7 @@ mod found;
 mod keys;
 mod own_secrets;
 mod payout;
+mod settings;
 mod settlement;
 mod text;
 
@@ -19,6 +20,7 @@ pub use found::Found;
 pub use keys::*;
 pub use own_secrets::*;
 pub use payout::*;
+pub use settings::{Settings, differences};
 pub use settlement::{SETTLED_MS_FILE, SETTLEMENT_FILE, STAYERS_FILE, Settlement};
 pub use text::*;
 

@@ -55,8 +55,12 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path)?;
-    let toml = toml::Deserializer::parse(&text).map_err(|it| anyhow!("{}: {it}", path.display()));
+    parse_toml(path, &read_text(path)?)
+}
+
+/// `path` is for the error.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    let toml = toml::Deserializer::parse(text).map_err(|it| anyhow!("{}: {it}", path.display()));
     let read = toml.and_then(|it| serde_path_to_error::deserialize(it).map_err(|it| at(path, it)));
     read.map_err(|error| anyhow!(Vec::from_iter(error.to_string().lines().map(shown)).join("\n")))
 }

@@ -36,7 +36,6 @@ pub struct Endpoints(Arc<Shared>);
 
 struct Shared {
     urls: Vec<ServiceUrl>,
-    ca_file: Option<PathBuf>,
     resolve: Box<Resolver>,
     born: Instant,
     block_ms: AtomicU64,
@@ -49,6 +48,7 @@ struct State {
     /// One for each URL.
     hosts: Vec<Host>,
     preferred: Key,
+    ca_file: Option<PathBuf>,
 }
 
 struct Host {
@@ -93,10 +93,10 @@ impl Endpoints {
     ) -> Result<Self> {
         let urls = urls.into().each();
         let hosts = urls.iter().enumerate().map(|(place, url)| Host::new(place, url, ca_file));
+        let (hosts, ca_file) = (hosts.collect::<Result<_>>()?, ca_file.map(Path::to_owned));
         Ok(Self(Arc::new(Shared {
-            state: Mutex::new(State { hosts: hosts.collect::<Result<_>>()?, preferred: (0, None) }),
+            state: Mutex::new(State { hosts, preferred: (0, None), ca_file }),
             urls,
-            ca_file: ca_file.map(Path::to_owned),
             resolve: Box::new(resolve),
             born: Instant::now(),
             block_ms: AtomicU64::new(0),
@@ -104,9 +104,14 @@ impl Endpoints {
         })))
     }
 
-    /// Replaces every endpoint by one that trusts what the files say now. Changes nothing if it fails.
-    pub fn read_authorities_again(&self) -> Result<()> {
-        let read = |url| Dialler::new(url, self.0.ca_file.as_deref());
+    /// Replaces every endpoint by one that trusts what `ca_file` says now. The settings name it for
+    /// `urls`, which these endpoints cannot follow. Changes nothing if it fails.
+    pub fn read_authorities_again(&self, urls: &ServiceUrl, ca_file: Option<&Path>) -> Result<()> {
+        ensure!(
+            urls.each() == self.urls() || ca_file == self.ca_file().as_deref(),
+            "a CA file for another URL needs a restart"
+        );
+        let read = |url| Dialler::new(url, ca_file);
         let diallers = self.urls().iter().map(read).collect::<Result<Vec<_>>>()?;
         for (host, dialler) in self.state().hosts.iter_mut().zip(diallers) {
             for it in &mut host.endpoints {
@@ -114,8 +119,13 @@ impl Endpoints {
             }
             host.dialler = dialler;
         }
+        self.state().ca_file = ca_file.map(Path::to_owned);
         self.0.changes.send_replace(());
         Ok(())
+    }
+
+    pub fn ca_file(&self) -> Option<PathBuf> {
+        self.state().ca_file.clone()
     }
 
     pub fn urls(&self) -> &[ServiceUrl] {

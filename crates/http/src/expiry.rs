@@ -27,6 +27,7 @@ pub struct Expiry(pub i64);
 pub type Expiries = BTreeMap<String, Expiry>;
 
 /// A service that this one calls.
+#[derive(Clone)]
 pub struct Dependency {
     pub url: ServiceUrl,
     pub ca_file: Option<PathBuf>,
@@ -167,6 +168,7 @@ pub(crate) fn note(expiries: &watch::Sender<Expiries>, name: &str, expiry: Expir
 
 #[cfg(test)]
 mod tests {
+    use headwater_files::{Readers, replace};
     use rcgen::{CertificateParams, KeyPair, date_time_ymd};
 
     use super::*;
@@ -177,7 +179,7 @@ mod tests {
         params.not_after = date_time_ymd(until_year, 1, 1);
         let tls = TlsFiles { certificate: folder.join("own.pem"), key: folder.join("own.key") };
         std::fs::write(&tls.certificate, params.self_signed(&key).unwrap().pem()).unwrap();
-        std::fs::write(&tls.key, key.serialize_pem()).unwrap();
+        replace(&tls.key, key.serialize_pem(), Readers::OwnerOnly).unwrap();
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(&tls)).await.unwrap();
         let address = listener.address();
         tokio::spawn(listener.serve(axum::Router::new(), 4, std::future::pending()));

@@ -21,7 +21,7 @@ use tokio_util::task::TaskTracker;
 use crate::caller::SharedSocket;
 use crate::connection::Pools;
 use crate::supervisor::report_health;
-use crate::{Connection, Expiries, TlsFiles};
+use crate::{Connection, Expiries, TlsFiles, on_hangup};
 
 /// A connection that sends no whole request head for this long is closed.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,8 +46,7 @@ const BACKLOG: u32 = 8192;
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
-    /// Read again at SIGHUP.
-    tls: Option<watch::Receiver<TlsAcceptor>>,
+    tls: Option<watch::Sender<TlsAcceptor>>,
     grace: Duration,
     pub(crate) expiries: watch::Sender<Expiries>,
 }
@@ -63,9 +62,26 @@ impl Listener {
     pub async fn bind(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<Self> {
         require_tls(address, tls)?;
         let expiries = watch::Sender::default();
-        let tls = tls.map(|tls| tls.keep_loaded(expiries.clone())).transpose()?;
+        let tls = tls.map(|tls| tls.load(&expiries)).transpose()?.map(watch::Sender::new);
         let socket = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { address: socket.local_addr()?, socket, tls, grace: STRANGER_GRACE, expiries })
+    }
+
+    /// At each SIGHUP, reads the files that `named` then gives. Open connections keep the certificate
+    /// that they saw.
+    pub fn reload_tls(
+        &self,
+        named: impl Fn() -> anyhow::Result<Option<TlsFiles>> + Send + 'static,
+    ) -> std::io::Result<()> {
+        let (current, expiries) = (self.tls.clone(), self.expiries.clone());
+        on_hangup("the TLS certificate", move || {
+            let files = named()?;
+            ensure!(files.is_some() == current.is_some(), "turning TLS on or off needs a restart");
+            if let Some((files, current)) = files.zip(current.as_ref()) {
+                current.send_replace(files.load(&expiries)?);
+            }
+            Ok(())
+        })
     }
 
     /// For a service with few clients, which must never queue behind a crowd of strangers.

@@ -1,16 +1,16 @@
 //! A listener with the tokens and limits of an `[api]` table.
 
-use std::{net::SocketAddr, path::Path};
+use std::{cell::Cell, io, net::SocketAddr, path::Path};
 
 use headwater_api::ErrorCode;
-use headwater_files::read_toml;
+use headwater_files::{Settings, read_toml};
 use serde::Deserialize;
-use tokio::sync::watch;
+use tokio::{sync::watch, task::JoinSet};
 
 use crate::access::Access;
 use crate::connection::Pools;
 use crate::problem::Problem;
-use crate::{Dependency, Expiries, Limits, Listener, ServerConfig, on_hangup};
+use crate::{Dependency, Expiries, Limits, Listener, ServerConfig, on_hangup, report_changes};
 
 const USUAL_OPEN_FILES: u64 = 1024;
 /// Callers with no token get a quarter as many connections as the tokens, and at least this many.
@@ -41,25 +41,40 @@ impl Server {
         Ok(Self { listener, access, limits: config.limits.within(raise_open_file_limit()) })
     }
 
-    /// At each SIGHUP, reads `api.tokens` from this TOML file again, and the files that it names.
-    pub fn reload_tokens_from(&self, path: &Path) -> std::io::Result<()> {
+    /// At each SIGHUP, takes `api.tokens` and `api.tls` from the file as it is then, and reports any
+    /// other change in it. The caller sees to those that are `reloaded`.
+    pub fn reload_from(&self, settings: Settings, reloaded: &[&'static str]) -> io::Result<()> {
         #[derive(Deserialize)]
         struct File {
             api: ServerConfig,
         }
-        let (access, path) = (self.access.clone(), path.to_owned());
-        on_hangup("api.tokens", move || {
+        let path = settings.path().to_owned();
+        let read = move || {
             let File { mut api } = read_toml(&path)?;
             api.resolve_paths(path.parent().unwrap_or(Path::new("")));
-            access.replace(&api.tokens)
-        })
+            anyhow::Ok(api)
+        };
+        let (access, read_too) = (self.access.clone(), read.clone());
+        on_hangup("api.tokens", move || access.replace(&read_too()?.tokens))?;
+        self.listener.reload_tls(move || Ok(read()?.tls))?;
+        report_changes(settings, &[reloaded, &["api.tokens", "api.tls"]].concat())
     }
 
-    /// Adds the certificates of those that use TLS to [`Self::expiries`].
-    pub fn watch_certificates(&self, dependencies: impl IntoIterator<Item = Dependency>) {
-        for dependency in dependencies.into_iter().filter(|it| it.url.is_https()) {
-            tokio::spawn(dependency.watch(self.listener.expiries.clone()));
-        }
+    /// Adds the certificates of those that use TLS to [`Self::expiries`], and asks anew at SIGHUP.
+    pub fn watch_certificates(
+        &self,
+        dependencies: impl Fn() -> Vec<Dependency> + Send + 'static,
+    ) -> io::Result<()> {
+        let expiries = self.listener.expiries.clone();
+        let start = move || -> JoinSet<()> {
+            let with_tls = dependencies().into_iter().filter(|it| it.url.is_https());
+            with_tls.map(|it| it.watch(expiries.clone())).collect()
+        };
+        let running = Cell::new(start());
+        on_hangup("the certificates of those that it calls", move || {
+            running.set(start());
+            Ok(())
+        })
     }
 
     pub fn expiries(&self) -> watch::Receiver<Expiries> {

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
+use anyhow::ensure;
 use axum::Router;
 use axum::body::Body;
-use headwater_files::{Readers, replace};
+use headwater_files::{Readers, Settings, replace};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use libsystemd::daemon::{NotifyState, notify, watchdog_enabled};
@@ -66,6 +67,16 @@ pub fn on_hangup(
         MISSED.notify_one();
     }
     Ok(())
+}
+
+/// Fails each reload for as long as the file differs from `settings`, but for what is `reloaded`.
+pub fn report_changes(settings: Settings, reloaded: &[&'static str]) -> std::io::Result<()> {
+    let reloaded = reloaded.to_vec();
+    on_hangup("the other settings", move || {
+        let changed = settings.changes(&reloaded)?;
+        ensure!(changed.is_empty(), "a change of `{}` needs a restart", changed.join("`, `"));
+        Ok(())
+    })
 }
 
 fn reload_all() {

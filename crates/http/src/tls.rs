@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Expiries, Expiry, expiry, on_hangup};
+use crate::{Expiries, Expiry, expiry};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,20 +62,11 @@ impl TlsFiles {
         self.key = folder.join(&self.key);
     }
 
-    /// Reads the files now, and at each SIGHUP. Open connections keep the certificate that they saw.
-    pub(crate) fn keep_loaded(
-        &self,
-        expiries: watch::Sender<Expiries>,
-    ) -> anyhow::Result<watch::Receiver<TlsAcceptor>> {
-        let files = self.clone();
-        let load = move || {
-            let acceptor = files.acceptor()?;
-            expiry::note(&expiries, "api", Expiry::of_certificate_file(&files.certificate)?);
-            anyhow::Ok(acceptor)
-        };
-        let (replace, current) = watch::channel(load()?);
-        on_hangup("the TLS certificate", move || load().map(|new| _ = replace.send(new)))?;
-        Ok(current)
+    /// Also notes when the certificate ends.
+    pub(crate) fn load(&self, expiries: &watch::Sender<Expiries>) -> anyhow::Result<TlsAcceptor> {
+        let acceptor = self.acceptor()?;
+        expiry::note(expiries, "api", Expiry::of_certificate_file(&self.certificate)?);
+        Ok(acceptor)
     }
 
     pub(crate) fn acceptor(&self) -> anyhow::Result<TlsAcceptor> {
@@ -83,8 +74,9 @@ impl TlsFiles {
         let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
             .with_context(|| format!("tls.certificate: cannot read {certificate} as PEM"))?;
-        let secret = PrivateKeyDer::from_pem_file(&self.key)
-            .with_context(|| format!("tls.key: cannot read {key} as a PEM private key"))?;
+        let secret =
+            PrivateKeyDer::from_pem_slice(read_secret(&self.key).context("tls.key")?.as_bytes())
+                .with_context(|| format!("tls.key: cannot read {key} as a PEM private key"))?;
         let provider = Arc::new(aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?

@@ -1,5 +1,6 @@
 //! A chain is only as good as the first certificate to end, of those that a client needs.
 
+use headwater_files::{Readers, write_new};
 use headwater_http::{
     Dependency, Expiry, Scope, Server, ServerConfig, TlsFiles, Token, TokenConfig,
 };
@@ -43,7 +44,7 @@ fn end_in(year: i32) -> Expiry {
 async fn ends(issuer: &Authority, rest: &[String], root: &Authority) -> [Expiry; 2] {
     let folder = tempfile::tempdir().unwrap();
     let write = |name: &str, text: String| {
-        std::fs::write(folder.path().join(name), text).unwrap();
+        write_new(&folder.path().join(name), text, Readers::OwnerOnly).unwrap();
         folder.path().join(name)
     };
     let ca_file = Some(write("ca.pem", root.issued_by(root, 2300)));
@@ -60,7 +61,8 @@ async fn ends(issuer: &Authority, rest: &[String], root: &Authority) -> [Expiry;
 
     let server = Server::bind(&config).await.unwrap();
     let (url, mut expiries) = (server.url(), server.expiries());
-    server.watch_certificates([Dependency { url: (&url).into(), ca_file }]);
+    let itself = Dependency { url: (&url).into(), ca_file };
+    server.watch_certificates(move || vec![itself.clone()]).unwrap();
     tokio::spawn(server.serve(axum::Router::new(), std::future::pending()));
     let all = expiries.wait_for(|all| all.contains_key(&url)).await.unwrap().clone();
     [all["api"], all[&url]]

@@ -109,9 +109,18 @@ impl LedgerClient {
         self.gateways.ask_each_for_its_tip(SLOW_URL_PATIENCE).await;
     }
 
-    /// Reads the `ca_file`, or the system's authorities, for all later connections of every clone.
-    pub fn read_authorities_again(&self) -> anyhow::Result<()> {
-        self.gateways.endpoints.read_authorities_again()
+    /// Reads the `ca_file` that the settings now name for `urls`, or the system's authorities, for
+    /// all later connections of every clone.
+    pub fn read_authorities_again(
+        &self,
+        urls: &ServiceUrl,
+        ca_file: Option<&Path>,
+    ) -> anyhow::Result<()> {
+        self.gateways.endpoints.read_authorities_again(urls, ca_file)
+    }
+
+    pub fn ca_file(&self) -> Option<std::path::PathBuf> {
+        self.gateways.endpoints.ca_file()
     }
 
     /// None until a view has come.

@@ -93,6 +93,9 @@ impl LedgerServer {
         let spare_files = open_files.saturating_sub(OTHER_FILES).max(1);
         let max_connections = MAX_CONNECTIONS.min(spare_files.try_into().unwrap_or(u16::MAX));
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
+        if let Some(tls) = options.tls.clone() {
+            listener.reload_tls(move || Ok(Some(tls.clone())))?;
+        }
         let (random_rollbacks, offers_per_s) = (options.random_rollbacks, options.offers_per_s);
         let journal = options.journal();
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;

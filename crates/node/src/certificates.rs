@@ -1,17 +1,21 @@
 //! The TLS certificates that a node shows and relies on.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, bail};
 use headwater_http::{Dependency, Expiry};
 
-use crate::Config;
+use crate::{Config, tower};
 
 impl Config {
-    pub(crate) fn dependencies(&self) -> impl Iterator<Item = Dependency> {
-        let ledgers = self.ledger.iter().map(|url| (url, &self.ledger_ca_file));
-        let all = ledgers.chain(self.tower.iter().map(|tower| (&tower.url, &tower.ca_file)));
-        all.flat_map(|(urls, ca_file)| {
-            urls.each().into_iter().map(|url| Dependency { url, ca_file: ca_file.clone() })
-        })
+    /// A reload may have changed which file is trusted for the ledger.
+    pub(crate) fn dependencies(&self, ledger_ca_file: Option<PathBuf>) -> Vec<Dependency> {
+        let ledgers = self.ledger.iter().map(|url| (url.clone(), ledger_ca_file.clone()));
+        let tower = self.tower.iter().map(tower::current).map(|it| (it.url, it.ca_file));
+        let all = ledgers.chain(tower).flat_map(|(urls, ca_file)| {
+            urls.each().into_iter().map(move |url| Dependency { url, ca_file: ca_file.clone() })
+        });
+        all.collect()
     }
 
     /// Fails if a certificate in its files has expired, and warns of those that soon will.

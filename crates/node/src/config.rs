@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{read_key, read_manifest, read_toml};
+use headwater_files::{Settings, read_key, read_manifest};
 use headwater_format::{Manifest, PublicKey, SecretKey};
 use headwater_head::NodeKeys;
 use headwater_http::{ServerConfig, ServiceUrl};
@@ -25,6 +26,9 @@ const HISTORY_MIB: std::ops::RangeInclusive<u64> = 16..=1 << 30;
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Where all this was read.
+    #[serde(skip)]
+    pub(crate) file: PathBuf,
     pub manifest: PathBuf,
     pub head_key: PathBuf,
     pub fuel_key: PathBuf,
@@ -61,6 +65,9 @@ pub struct TowerConfig {
     pub url: ServiceUrl,
     pub token_file: PathBuf,
     pub ca_file: Option<PathBuf>,
+    /// The table as the last reload took it. Clones share it.
+    #[serde(skip)]
+    pub(crate) reloaded: Arc<Mutex<Option<TowerConfig>>>,
 }
 
 /// With this table, writes stay in memory until synced, so that a kill acts as a power cut.
@@ -89,6 +96,7 @@ pub struct Setup {
     pub fuel_key: SecretKey,
     pub next_keys: Option<NodeKeys>,
     pub directory: Directory,
+    pub settings: Settings,
 }
 
 /// By funds key, as an amendment may give members other numbers.
@@ -99,12 +107,11 @@ pub struct Directory {
 
 impl Setup {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Config = read_toml(path)?;
-        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
-        Self::check(config).with_context(|| path.display().to_string())
+        let (config, settings) = Config::read(path)?;
+        Self::check(config, settings).with_context(|| path.display().to_string())
     }
 
-    fn check(config: Config) -> Result<Self> {
+    fn check(config: Config, settings: Settings) -> Result<Self> {
         ensure!((1..=MAX_CORES).contains(&config.cores), "`cores` must be from 1 to {MAX_CORES}");
         ensure!(
             config.history_mib.is_none_or(|mib| HISTORY_MIB.contains(&mib)),
@@ -136,11 +143,28 @@ impl Setup {
             addresses: addresses.collect::<Result<_>>()?,
             names: names.collect::<Result<_>>()?,
         };
-        Ok(Self { config, manifest, seat, member, head_key, fuel_key, next_keys, directory })
+        Ok(Self {
+            config,
+            manifest,
+            seat,
+            member,
+            head_key,
+            fuel_key,
+            next_keys,
+            directory,
+            settings,
+        })
     }
 }
 
 impl Config {
+    /// Reads none of the files that it names.
+    pub(crate) fn read(path: &Path) -> Result<(Self, Settings)> {
+        let (mut config, settings): (Self, _) = Settings::read(path)?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok((Self { file: path.into(), ..config }, settings))
+    }
+
     /// Empty for a lone node.
     pub(crate) fn node_name(&self) -> String {
         self.group.as_ref().map(|it| it.name.clone()).unwrap_or_default()

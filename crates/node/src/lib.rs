@@ -18,6 +18,7 @@ mod node;
 mod opening;
 mod patience;
 mod payout;
+mod reloading;
 mod saved_note;
 mod second_look;
 mod stages;

@@ -124,7 +124,17 @@ async fn start(
     tray: Tray,
     stop: impl Future,
 ) -> Result<impl Future<Output = Result<Option<Image>>>> {
-    let Setup { config, manifest, seat, member, head_key, fuel_key, next_keys, directory } = setup;
+    let Setup {
+        config,
+        manifest,
+        seat,
+        member,
+        head_key,
+        fuel_key,
+        next_keys,
+        directory,
+        settings,
+    } = setup;
     let config = Arc::new(config);
     let membership = Membership::new(manifest.clone(), seat.clone(), directory);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
@@ -151,8 +161,6 @@ async fn start(
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let ledger = ledger_client(&config)?;
-    let reloaded = ledger.clone();
-    on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
     let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
     let mut _early_guard = early_guard::start(folder.clone(), membership.fuel_keys(), &ledger);
     let programs = headwater_release::Folder(config.data.clone());
@@ -173,8 +181,7 @@ async fn start(
     }
     let bucket = Bucket::new(&config, &seat, member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
-    server.reload_tokens_from(&path)?;
-    server.watch_certificates(config.dependencies());
+    crate::reloading::follow_settings(settings, &config, &server, &ledger, &membership)?;
     let listener = bind("listen", config.listen).await?;
     let group = match &config.group {
         Some(group) => Some((group, bind("group.listen", group.listen).await?)),

@@ -25,9 +25,25 @@ const UNREADY_INTERVAL: Duration = Duration::from_millis(100);
 const UNREADY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn endpoints(config: &TowerConfig) -> Result<Endpoints> {
-    let endpoints = Endpoints::new(&config.url, config.ca_file.as_deref()).context("`tower`")?;
+    let endpoints =
+        Endpoints::new(&config.url, current(config).ca_file.as_deref()).context("`tower`")?;
     client(config, &endpoints)?;
     Ok(endpoints)
+}
+
+/// With the files that the last reload named.
+pub fn current(config: &TowerConfig) -> TowerConfig {
+    let reloaded = config.reloaded.lock().expect("a panic aborts the process").clone();
+    reloaded.unwrap_or_else(|| config.clone())
+}
+
+/// They serve from the next connection on.
+pub fn take_files(running: &TowerConfig, named: TowerConfig) -> Result<()> {
+    // Its token must not go to the old one.
+    ensure!(named.url == running.url, "another `tower.url` needs a restart");
+    endpoints(&named)?;
+    *running.reloaded.lock().expect("a panic aborts the process") = Some(named);
+    Ok(())
 }
 
 /// For a single question.
@@ -38,8 +54,9 @@ pub async fn client_for(config: &TowerConfig) -> Result<TowerClient> {
 
 /// Made for each connection, so that a new token or CA file needs no restart.
 fn client(config: &TowerConfig, endpoints: &Endpoints) -> Result<TowerClient> {
+    let config = current(config);
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
-    endpoints.read_authorities_again().context("`tower`")?;
+    endpoints.read_authorities_again(&config.url, config.ca_file.as_deref()).context("`tower`")?;
     TowerClient::at(endpoints.clone(), token.secret()).context("`tower`")
 }
 

@@ -86,6 +86,10 @@ impl Tower {
         })
     }
 
+    pub fn listener(&self) -> &Listener {
+        &self.listener
+    }
+
     pub fn url(&self) -> String {
         self.listener.url()
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_book::Signer;
-use headwater_files::{read_key, read_manifest, read_toml};
+use headwater_files::{Settings, read_key, read_manifest, read_toml};
 use headwater_format::{Address, Asset, HeadAddress, HeadId, PublicKey, SecretKey, TransferId};
 use headwater_http::{Server, ServerConfig, ServiceUrl, TlsFiles, Token, TokenConfig};
 use headwater_ledger_net::LedgerClient;
@@ -125,7 +125,7 @@ struct AccountFiles {
 
 /// A checked configuration, with its keys and tokens read.
 pub struct Setup {
-    pub(crate) path: PathBuf,
+    pub(crate) settings: Settings,
     pub journal: PathBuf,
     pub head: HeadId,
     pub(crate) named_payees: bool,
@@ -160,11 +160,12 @@ impl Setup {
 
     /// Relative paths in the file start at its folder.
     pub fn load(path: &Path) -> Result<Self> {
-        Self::resolve(read_toml(path)?, path).with_context(|| path.display().to_string())
+        let (file, settings) = Settings::read(path)?;
+        Self::resolve(file, settings).with_context(|| path.display().to_string())
     }
 
-    fn resolve(file: File, path: &Path) -> Result<Self> {
-        let folder = path.parent().unwrap_or(Path::new("."));
+    fn resolve(file: File, settings: Settings) -> Result<Self> {
+        let folder = settings.path().parent().unwrap_or(Path::new("."));
         let manifest = read_manifest(&folder.join(&file.manifest)).context("`manifest`")?;
         let remotes = Remotes::of(&file, folder, manifest.head_id())?;
         let ledger_ca_file = file.ledger_ca_file.map(|file| folder.join(file));
@@ -221,9 +222,8 @@ impl Setup {
         }
         verifier.note_owners(owners_of(&signers));
         let disowned = file.disowned;
-        let path = path.into();
         Ok(Self {
-            path,
+            settings,
             journal,
             head,
             named_payees,
@@ -297,6 +297,17 @@ impl AccountFiles {
             ..Signer::new(key, address)
         })
     }
+}
+
+/// A running wallet takes these up, besides its API's. A change to any other is reported.
+pub(crate) const RELOADED: &[&str] =
+    &["members", "partner", "webhook", "ledger_ca_file", "accounts.*.key"];
+
+/// Takes them from the CA file that the file at `path` now names.
+pub(crate) fn read_authorities_again(path: &Path, ledger: &LedgerClient) -> Result<()> {
+    let (file, folder): (File, _) = (read_toml(path)?, path.parent().unwrap_or(Path::new(".")));
+    let ca_file = file.ledger_ca_file.map(|it| folder.join(it));
+    ledger.read_authorities_again(&ServiceUrl::list(&file.ledger), ca_file.as_deref())
 }
 
 /// The key that the file at `path` now names for an account.

@@ -11,7 +11,7 @@ use headwater_http::{Server, on_hangup};
 use tokio::sync::watch;
 use tracing::error;
 
-use crate::config::Remotes;
+use crate::config::{RELOADED, Remotes, read_authorities_again};
 use crate::core::Core;
 use crate::incoming::Account;
 use crate::routes::{room, router};
@@ -45,7 +45,7 @@ impl Service {
         setup.require_binding()?;
         let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
-            path,
+            settings,
             journal: folder,
             head,
             named_payees,
@@ -70,6 +70,9 @@ impl Service {
         };
         let accounts = signers.iter().map(account).collect();
         let role = if remotes.partner.is_some() { Role::Standby } else { Role::Service };
+        let path = settings.path().to_owned();
+        let (file, ledger) = (path.clone(), verifier.ledger()?.clone());
+        on_hangup("the main ledger's authorities", move || read_authorities_again(&file, &ledger))?;
         let ((reloaded, remotes), file) = (watch::channel(remotes), path.clone());
         let trusting = verifier.clone();
         on_hangup("members, partner and webhook", move || {
@@ -107,7 +110,7 @@ impl Service {
         core.wallet().await_ledger();
         core.wallet().set_earlier_formers(earlier.formers);
         let server = Server::bind(&api).await.context("`api`")?;
-        server.reload_tokens_from(&path)?;
+        server.reload_from(settings, RELOADED)?;
         let access = server.access().clone();
         let may_pay = move |caller, from: &_| callers::may_pay(&access, caller, from);
         core.wallet().judge_callers_by(may_pay, role == Role::Standby);

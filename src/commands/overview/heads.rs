@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{ApiError, ErrorCode, LastHour, NodeStatus};
 use headwater_client::{Client, Error};
-use headwater_files::read_toml;
+use headwater_files::Settings;
 use headwater_http::{ServerConfig, ServiceUrl, Token};
 use headwater_node::check_name;
 use serde::Deserialize;
@@ -33,6 +33,7 @@ struct Listed {
 pub struct HeadList {
     pub heads: Vec<Head>,
     pub api: Option<ServerConfig>,
+    pub settings: Settings,
 }
 
 pub struct Head {
@@ -48,7 +49,7 @@ pub struct News {
 
 impl HeadList {
     pub fn read(path: &Path) -> Result<Self> {
-        let File { heads, mut api } = read_toml(path)?;
+        let (File { heads, mut api }, settings) = Settings::read(path)?;
         ensure!(heads.len() <= MAX_HEADS, "list at most {MAX_HEADS} heads");
         headwater_http::raise_open_file_limit();
         let folder = path.parent().unwrap_or(Path::new(""));
@@ -56,7 +57,11 @@ impl HeadList {
         let head = |(at, listed): (usize, Listed)| {
             Head::new(listed, folder).with_context(|| format!("{}: `heads[{at}]`", path.display()))
         };
-        Ok(Self { heads: heads.into_iter().enumerate().map(head).collect::<Result<_>>()?, api })
+        Ok(Self {
+            heads: heads.into_iter().enumerate().map(head).collect::<Result<_>>()?,
+            api,
+            settings,
+        })
     }
 }
 

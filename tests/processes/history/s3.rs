@@ -323,3 +323,16 @@ async fn a_listing_that_never_ends_is_a_trouble() {
     s3.lock().unwrap().is_endless = true;
     Pair::start(|at| s3_at(port, at)).await.wait_for_trouble("never ends").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_in_a_newly_named_file_is_taken_at_a_hangup() {
+    let (_s3, port) = start_s3("renewed").await;
+    let pair = Pair::start(|at| s3_at(port, at)).await;
+    pair.wait_for_trouble("403").await;
+    let (folder, key) = (pair.net.folder(member(0)), "renewed another-secret");
+    write_new(&folder.join("next.key"), key, Readers::OwnerOnly).unwrap();
+    let settings = fs::read_to_string(folder.join("node.toml")).unwrap();
+    fs::write(folder.join("node.toml"), settings.replace("s3.key", "next.key")).unwrap();
+    pair.net.member(member(0)).signal(Signal::HUP);
+    wait_for_history(&pair.net, 0, |it| it.troubles.is_empty()).await;
+}

@@ -2,6 +2,7 @@
 
 mod manual;
 mod parts;
+mod reloads;
 
 use std::fs;
 use std::path::{Path, PathBuf};

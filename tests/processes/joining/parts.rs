@@ -15,13 +15,20 @@ const PARTS: &str = "--api node.example:7400 --tower [2001:db8::1]:7402 \
                      --wallet one.example:7403,192.0.2.7:7403 --account desk,payroll";
 
 /// The first firm's folder, and its command with no options. No ledger runs at the plan's port.
-fn ready(address: &str) -> ((TempDir, Plan), PathBuf, String) {
+pub fn ready(address: &str) -> ((TempDir, Plan), PathBuf, String) {
     let (root, plan) = (folder_for_processes(), Plan::new(spec(2)).unwrap());
     let [folder, other] = [0, 1].map(|firm| start_card(root.path(), firm, address));
     [&folder, &other].into_iter().for_each(|it| sign_card(it));
     run(&folder, &format!("manifest new {CARDS} --ledger {}", plan.ledger_id));
     let command = format!("configure {CARDS} --ledger {}", plan.ledger_url());
     ((root, plan), folder, command)
+}
+
+#[track_caller]
+pub fn edit(file: &Path, old: &str, new: &str) {
+    let text = fs::read_to_string(file).unwrap();
+    assert!(text.contains(old), "{text} lacks {old}");
+    fs::write(file, text.replacen(old, new, 1)).unwrap();
 }
 
 fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {

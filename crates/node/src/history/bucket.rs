@@ -41,6 +41,7 @@ enum Kind {
 
 pub struct Bucket {
     config: HistoryConfig,
+    settings_file: PathBuf,
     kind: watch::Sender<Kind>,
     /// The member's, which the nodes of a group share.
     shared: Path,
@@ -150,6 +151,7 @@ impl Bucket {
         let (index, kind) = (shared.clone().join(index), watch::Sender::new(kind));
         Ok(Some(Self {
             config,
+            settings_file: node.file.clone(),
             kind,
             shared,
             folders,
@@ -164,11 +166,16 @@ impl Bucket {
         self.config.keep_ms()
     }
 
-    /// Gives what reads the access key's file again, if there is one. After an error the old key stays.
+    /// Gives what reads the key and CA files that the settings then name. After an error the old key stays.
     pub fn key_reloader(&self) -> Option<impl Fn() -> Result<()> + use<>> {
-        let (config, kind) = (self.config.s3.clone()?, self.kind.clone());
-        let has_versions = self.has_versions.clone();
-        Some(move || s3(&config, &has_versions).map(|new| _ = kind.send_replace(new)))
+        let (running, kind) = (self.config.s3.clone()?, self.kind.clone());
+        let (has_versions, file) = (self.has_versions.clone(), self.settings_file.clone());
+        Some(move || {
+            let place = |it: &S3Config| (it.endpoint.clone(), it.bucket.clone(), it.region.clone());
+            let named = Config::read(&file)?.0.history.s3.filter(|it| place(it) == place(&running));
+            let named = named.context("another object store needs a restart")?;
+            s3(&named, &has_versions).map(|new| _ = kind.send_replace(new))
+        })
     }
 
     async fn store(&self) -> Result<Arc<dyn ObjectStore>> {
@@ -452,6 +459,7 @@ impl Bucket {
 async fn a_late_part_goes_into_a_subfolder_and_is_also_found_where_earlier_releases_put_it() {
     let (root, shared) = (tempfile::tempdir().unwrap(), Path::from("head/member-0"));
     let bucket = Bucket {
+        settings_file: PathBuf::new(),
         config: HistoryConfig::default(),
         kind: watch::Sender::new(Kind::Folder(root.path().into())),
         folders: vec![shared.clone()],
