@@ -8,6 +8,6 @@
 
 **Cost.** A search among the headers at each start, and one more upload if the header that names the store's checkpoint has expired.
 
-**Left.** Versions are still erased with no period of grace. That would keep parts past `keep_days`, which the docs promise not to do.
+**Later.** Versions [now have a period of grace](versions-were-erased-with-no-grace.md).
 
 **Test.** `a_copy_of_a_checkpoint_under_another_number_takes_no_true_ones_place`.

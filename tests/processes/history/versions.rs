@@ -16,6 +16,8 @@ pub struct Versions {
     hidden: BTreeMap<(String, String), Option<usize>>,
     made: usize,
     is_locked: bool,
+    /// The time of every delete, if it is not long ago.
+    deleted_at: Option<String>,
     /// A delete then removes the object, and its marker has the id that a new object would have.
     is_suspended: bool,
     /// The access key may not list versions.
@@ -96,9 +98,11 @@ impl Versions {
         let (mut page, mut end) = (String::new(), String::new());
         for version @ (key, id) in self.hidden.keys().filter(is_due).take(3) {
             let is_latest = self.hidden.keys().rfind(|it| it.0 == *key) == Some(version);
+            let recent = self.deleted_at.as_deref().filter(|_| self.hidden[version].is_none());
+            let time = recent.unwrap_or("2020-01-01T00:00:00Z");
             let row = format!(
                 "<Key>{key}</Key><VersionId>{id}</VersionId><IsLatest>{is_latest}</IsLatest>\
-                 <LastModified>2020-01-01T00:00:00Z</LastModified>"
+                 <LastModified>{time}</LastModified>"
             );
             page += &match self.hidden[version] {
                 Some(size) => format!("<Version>{row}<Size>{size}</Size></Version>"),
@@ -134,6 +138,34 @@ async fn expired_parts_are_erased_once_their_lock_allows_and_the_status_shows_th
     pair.net.member(member(0)).start().unwrap();
     pair.until(|| with(|it| it.hidden.is_empty())).await;
     wait_for_history(&pair.net, 0, |it| it.troubles.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_mistyped_limit_deletes_can_be_brought_back_for_a_week() {
+    let days_ago = |days: u64| {
+        let mut date = std::process::Command::new("date");
+        date.args(["-u", "-d", &format!("{days} days ago"), "+%FT%TZ"]);
+        Some(String::from_utf8(date.output_in_time().unwrap().stdout).unwrap().trim().to_owned())
+    };
+    let (s3, port) = start_s3("tester").await;
+    s3.lock().unwrap().versions = Some(Versions { deleted_at: days_ago(6), ..Default::default() });
+    let mut pair =
+        Pair::start(|at| format!("[history]\nkeep_days = 1e-8\n{}", s3_at(port, at))).await;
+    let with =
+        |look: fn(&mut Versions) -> bool| look(s3.lock().unwrap().versions.as_mut().unwrap());
+    let has_erased = || with(|it| it.hidden.len() < it.made);
+    let keeps_first = || with(|it| it.keeps(|key| starts_at_1(Path::new(key))));
+    pair.trade_until(|_| keeps_first() || has_erased()).await;
+
+    // A new process reports once it has gone through all that is hidden.
+    pair.net.member(member(0)).kill();
+    pair.net.member(member(0)).start().unwrap();
+    wait_for_history(&pair.net, 0, |it| it.unerased_bytes > 0 || has_erased()).await;
+    assert!(!has_erased());
+    wait_for_history(&pair.net, 0, |it| it.troubles.is_empty()).await;
+
+    s3.lock().unwrap().versions.as_mut().unwrap().deleted_at = days_ago(8);
+    pair.until(|| with(|it| it.hidden.is_empty())).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -30,6 +30,13 @@ pub struct S3Config {
     /// The access key's id, and then its secret.
     pub credentials_file: PathBuf,
     pub ca_file: Option<PathBuf>,
+    /// How long the versions of a deleted object stay, so that a mistake can be undone.
+    #[serde(default = "default_grace_days")]
+    pub grace_days: u16,
+}
+
+fn default_grace_days() -> u16 {
+    7
 }
 
 fn default_region() -> String {
@@ -60,6 +67,10 @@ impl HistoryConfig {
             "`history.folder` must be outside `data`, or it is lost with it"
         );
         Ok(())
+    }
+
+    pub(super) fn grace_ms(&self) -> u64 {
+        self.s3.as_ref().map_or(0, |s3| u64::from(s3.grace_days) * DAY_MS as u64)
     }
 
     pub(super) fn keep_ms(&self) -> Option<u64> {

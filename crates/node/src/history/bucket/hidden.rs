@@ -7,6 +7,7 @@ use anyhow::Result;
 use headwater_store::CHECKPOINTS_FOLDER;
 
 use super::{Bucket, Kind, subfolder};
+use crate::clock;
 use crate::history::s3_calls::Version;
 
 /// The places in which this node deletes.
@@ -35,6 +36,12 @@ impl Hidden {
     /// hit one that was written since the listing.
     pub fn has_reusable_id(&self) -> bool {
         self.versions.iter().any(|it| it.id == "null")
+    }
+
+    /// When it was last deleted, by the store's clock.
+    fn hidden_ms(&self) -> u64 {
+        let markers = self.versions.iter().filter(|it| it.is_marker);
+        markers.map(|it| it.object.written_ms).max().unwrap_or(0)
     }
 
     /// 0 if only markers are left.
@@ -73,6 +80,11 @@ impl Bucket {
             }
         }
         Ok((hidden, shown))
+    }
+
+    /// Whether the firm has had its time to bring it back.
+    pub fn is_past_grace(&self, hidden: &Hidden) -> bool {
+        hidden.hidden_ms().saturating_add(self.config.grace_ms()) <= clock::now().wall_ms
     }
 
     /// The inner error is the store's reason for keeping it.

@@ -1,8 +1,9 @@
-//! Erases for good what this node has deleted in a bucket with versioning, as soon as any lock allows.
+//! Erases for good what this node has deleted in a bucket with versioning, once its grace is over
+//! and any lock allows.
 //!
 //! It goes by the store's listing, so it needs no memory of its own, and finds what earlier releases
 //! left. Versions are also how a firm undoes a mistake or an attack. So a hidden object is erased
-//! only if this node would delete it now.
+//! only if this node would delete it now. A mistyped `keep_days` passes that test, hence the grace.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,10 +35,11 @@ pub struct Needless {
     pub audited_at: Option<Instant>,
 }
 
-/// What the store has refused to erase.
+/// What is in its grace, or the store has refused to erase.
 #[derive(Default)]
 struct Kept {
     bytes: u64,
+    awaits_grace: bool,
     why: Option<String>,
 }
 
@@ -99,7 +101,7 @@ impl Offsite {
         let what = "the object store keeps parts that are past `keep_days`, as it does under Object \
                     Lock, or if the access key lacks s3:DeleteObjectVersion. It says";
         report(&self.db, ERASING_EXPIRED, what, expired.why.as_ref());
-        Ok(expired.why.or(others.why).is_some())
+        Ok(expired.awaits_grace || others.awaits_grace || expired.why.or(others.why).is_some())
     }
 
     async fn hidden_in(&self, place: Place) -> Result<(Vec<Hidden>, Vec<String>)> {
@@ -124,7 +126,9 @@ impl Offsite {
         all.sort_by_key(Hidden::written_ms);
         let (mut refusals, mut to_skip) = (0_usize, 0);
         for hidden in all {
-            if to_skip > 0 {
+            if !self.bucket.is_past_grace(&hidden) {
+                kept.awaits_grace = true;
+            } else if to_skip > 0 {
                 to_skip -= 1;
             } else if let Err(why) = self.bucket.erase(&hidden).await? {
                 (refusals, kept.why) = (refusals + 1, Some(why));
