@@ -101,8 +101,7 @@ fn set_up_wallet(devnet: &Devnet, member: &MemberPlan) -> Result<HeadAddress> {
     let (owner, ledger) = (member.funds_key.public(), plan.ledger_url());
     let urls = plan.machines(member.id).map(MemberPlan::api_url).collect::<Vec<_>>().join(",");
     let config = format!(
-        "journal = \"wallet-journal\"\nmanifest = \"manifest.json\"\nledger = \"{ledger}\"\n\
-         named_payees = true\n\n\
+        "journal = \"wallet-journal\"\nmanifest = \"manifest.json\"\nledger = \"{ledger}\"\n\n\
          [api]\ntokens = [{{ file = \"token\", scope = \"pay\" }}]\n\n\
          [[members]]\nurl = \"{urls}\"\ntoken_file = \"token\"\nown = true\n\n\
          [accounts.desk]\nkey = \"desk.key\"\nowner = \"{owner}\"\n"

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use headwater_files::{Readers, read_secret, write_new};
-use rcgen::{CertificateParams, KeyPair};
+use headwater_format::hash_of;
+use rcgen::{CertificateParams, DnType, IsCa, KeyPair};
 use rustls::client::verify_server_name;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
@@ -40,7 +41,15 @@ impl TlsFiles {
             }
             let key = KeyPair::from_pem(&read_secret(&self.key)?)
                 .with_context(|| format!("{} is not a PEM private key", self.key.display()))?;
-            let certificate = CertificateParams::new(hosts)?.self_signed(&key)?;
+            // OpenSSL finds a trusted certificate by its subject and key id, and tries only the first.
+            let (mut details, id) =
+                (CertificateParams::new(hosts)?, hash_of("tls subject", &key.public_key_raw()));
+            details
+                .distinguished_name
+                .push(DnType::CommonName, format!("headwater {:.32}", id.to_string()));
+            (details.is_ca, details.use_authority_key_identifier_extension) =
+                (IsCa::ExplicitNoCa, true);
+            let certificate = details.self_signed(&key)?;
             write_new(&self.certificate, certificate.pem(), Readers::Anyone)?;
         }
         self.acceptor()?;

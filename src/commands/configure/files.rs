@@ -7,8 +7,9 @@ use headwater_files::{Readers, create_folder, read_secret, read_text, write_once
 use headwater_http::{TlsFiles, Token};
 
 use super::places::Servers;
+use super::settings::refuse_to_write_anew;
 
-/// A file whose contents the options fix.
+/// A copy of a file.
 pub struct File {
     pub path: PathBuf,
     pub text: String,
@@ -25,8 +26,7 @@ impl File {
         ensure!(
             self.path.symlink_metadata().is_err()
                 || std::fs::read(&self.path).is_ok_and(|found| found == self.text.as_bytes()),
-            "{} exists already with other contents, and is left as it is. To have it written anew, \
-             rename it and run this again: keys and tokens are kept",
+            "{} exists already with other contents, and is left as it is",
             self.path.display()
         );
         Ok(())
@@ -51,6 +51,11 @@ impl Folders {
     pub fn find(paths: Vec<PathBuf>, settings: &str) -> Result<Option<Self>> {
         let is_finished = |path: &PathBuf| nodes_token(path).exists();
         let Some(gone) = paths.iter().find(|it| is_finished(it) && !it.exists()) else {
+            if let Some(path) =
+                paths.iter().find(|it| is_finished(it) && !it.join(settings).exists())
+            {
+                return Err(refuse_to_write_anew(&path.join(settings), &nodes_token(path)));
+            }
             let has_settings = paths.iter().any(|it| it.join(settings).exists());
             return Ok(Some(Self { paths, has_settings }));
         };

@@ -1,6 +1,8 @@
 mod files;
+mod keys;
 mod nodes;
 mod places;
+mod settings;
 mod tower;
 mod wallets;
 
@@ -9,7 +11,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_files::{Readers, read_key, read_manifest};
+use headwater_files::{Readers, read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadAddress, Manifest, PublicKey};
 use headwater_guard::{dearer, fuel_plan};
 use headwater_http::ServiceUrl;
@@ -19,14 +21,15 @@ use serde_json::json;
 
 use super::manifest::refuse_reused_keys;
 use crate::output::Output;
-use files::{File, Folders, quoted};
+use files::{File, Folders, nodes_token, quoted};
 use nodes::Nodes;
 use places::{Place, Servers};
+use settings::Settings;
 
 /// Write all that a member runs from: the files of its node or group, its watchtower and its wallets,
 /// with their keys, tokens and TLS certificates.
 ///
-/// It replaces no file, and can be run again.
+/// It can be run again, also to add a watchtower, a wallet or a standby. It replaces no key, token or setting.
 #[derive(clap::Args)]
 pub struct Args {
     /// Every member's card, for their addresses.
@@ -41,8 +44,8 @@ pub struct Args {
     /// Trusted for an https ledger instead of the system's authorities.
     #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
     ledger_ca_file: Option<PathBuf>,
-    /// Where clients reach the node's API. A group may give one for each node.
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    /// Where clients reach the node's API. A group may give one for each node [default: 127.0.0.1:7400]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     api: Vec<Place>,
     /// Where a group's three nodes reach each other [default: their hosts on the card, port 7404]
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
@@ -65,9 +68,20 @@ pub struct Args {
 /// What every file of the set-up is made from.
 struct Site {
     args: Args,
+    manifest_file: PathBuf,
     manifest: Manifest,
     member: usize,
     nodes: Nodes,
+}
+
+/// A folder that goes to another machine.
+struct Part {
+    folder: PathBuf,
+    settings: Settings,
+    /// Of the public files that new settings name.
+    copies: Vec<File>,
+    /// The file of the token that it shares with the node.
+    token: &'static str,
 }
 
 /// What the operator needs next. It lacks what is in folders that have been moved away.
@@ -81,14 +95,29 @@ struct Written {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let folder = &args.folder;
-    let manifest = read_manifest(&folder.join("manifest.json"))?;
-    let fuel_key = read_key(&folder.join("fuel.key"))?;
-    let member = member_of(&manifest, &read_key(&folder.join("head.key"))?, &fuel_key)?;
+    let node_file =
+        ["node.toml", "node-a.toml"].map(|it| folder.join(it)).into_iter().find(|it| it.exists());
+    let node: Option<toml::Table> = node_file.as_deref().map(read_toml).transpose()?;
+    let named = |field, usual| {
+        folder.join(node.as_ref().and_then(|it| it.get(field)?.as_str()).unwrap_or(usual))
+    };
+    let manifest_file = named("manifest", "manifest.json");
+    let manifest = read_manifest(&manifest_file)?;
+    let fuel_key = read_key(&named("fuel_key", "fuel.key"))?;
+    let member = member_of(&manifest, &read_key(&named("head_key", "head.key"))?, &fuel_key)?;
+    // A client's connections end with the runtime that made them.
     let ledger =
-        LedgerClient::new(&args.ledger, args.ledger_ca_file.as_deref()).context("--ledger")?;
-    refuse_reused_keys(&ledger, &manifest, out)?;
-    let site = Site { nodes: Nodes::new(&args, &manifest, member)?, args, manifest, member };
+        || LedgerClient::new(&args.ledger, args.ledger_ca_file.as_deref()).context("--ledger");
+    refuse_reused_keys(&ledger()?, &manifest, out)?;
+    if node.is_none() {
+        super::block_on(keys::refuse_replaced_keys(&ledger()?, &manifest, member, out))?;
+    }
+    let nodes = Nodes::new(&args, &manifest, member)?;
+    let site = Site { nodes, args, manifest_file, manifest, member };
     site.check_options()?;
+    if node.is_none() && site.nodes.is_spread() {
+        keys::refuse_funds_key(&site.args.folder, site.funds_key())?;
+    }
     site.report(&site.write(out)?, out)
 }
 
@@ -112,9 +141,8 @@ impl Site {
             ensure!(!taken.contains(&place), "{place} is given to two servers");
             taken.push(place);
         }
-        let is_spread = own.iter().any(|it| !it.is_loopback() && it.host != own[0].host);
         ensure!(
-            !(is_spread && tower.as_ref().is_some_and(Place::is_loopback)),
+            !(self.nodes.is_spread() && tower.as_ref().is_some_and(Place::is_loopback)),
             "--tower: a group's nodes cannot all reach a loopback address"
         );
         ensure!(
@@ -133,8 +161,9 @@ impl Site {
         Ok(())
     }
 
-    /// No file is written until all the settings are known to have room. The nodes' come last, so
-    /// that all which they name is there.
+    /// No file is written until all the settings are known to fit. The order lets the next run tell a
+    /// killed one from an operator's edits: a part's secrets, the nodes' settings, the part's
+    /// settings, and last the nodes' tokens.
     fn write(&self, out: Output) -> Result<Written> {
         let Args { folder, tls, .. } = &self.args;
         let tower = Servers::new(Vec::from_iter(self.args.tower.clone()), *tls);
@@ -156,52 +185,104 @@ impl Site {
         let wallet_folders = find(&wallets::FOLDERS[..wallets.places.len()], wallets::SETTINGS)?;
         let with_accounts = |it| wallets::accounts(self, &it).map(|accounts| (it, accounts));
         let wallet_folders = wallet_folders.map(with_accounts).transpose()?;
+        let tower_files = tower_folder.as_ref().map(|it| tower::files(self, &tower, it));
+        let tower_files = tower_files.transpose()?.unwrap_or_default();
+        let wallet_files = wallet_folders.as_ref().map(|it| wallets::files(self, &wallets, it));
+        let wallet_files = wallet_files.transpose()?.unwrap_or_default();
+        let parts = || tower_files.iter().chain(&wallet_files);
+        parts().flat_map(|it| &it.copies).try_for_each(File::check_is_free)?;
         let tower_table = self.args.tower.as_ref().map(|_| tower::table(&tower));
-        let [node_files, tower_files, wallet_files] = [
-            self.nodes.files(self, tower_table.as_deref())?,
-            tower_folder.as_ref().map_or(Ok(Vec::new()), |it| tower::files(self, &tower, it))?,
-            wallet_folders
-                .as_ref()
-                .map_or(Ok(Vec::new()), |it| wallets::files(self, &wallets, it))?,
-        ];
-        let mut all = node_files.iter().chain(&tower_files).chain(&wallet_files);
-        all.try_for_each(File::check_is_free)?;
+        let mut node_files = self.nodes.files(self, tower_table.as_deref())?;
+        let is_new =
+            |name: &str| parts().any(|it| it.folder.ends_with(name) && it.settings.is_new());
+        for file in &mut node_files {
+            self.fit_node(file, tower_table.as_deref(), is_new)?;
+        }
 
         let mut written = Written::default();
-        self.nodes.keep_secrets(folder)?;
-        if let Some(folders) = tower_folder {
-            let fuel_address = tower::write(self, &tower, &folders, &tower_files)?;
+        self.nodes.keep_certificate(folder)?;
+        if let Some(folders) = &tower_folder {
+            let fuel_address = tower::keep_secrets(self, &tower, folders)?;
             written.tower = Some((folders.paths()[0].join(tower::SETTINGS), fuel_address));
         }
-        if let Some(folders) = wallet_folders {
-            written.accounts = wallets::write(self, &wallets, &folders, &wallet_files)?;
-            written.wallets =
-                folders.0.paths().iter().map(|it| it.join(wallets::SETTINGS)).collect();
+        if let Some(folders) = &wallet_folders {
+            written.accounts = wallets::keep_secrets(self, &wallets, folders)?;
+            written.wallets = wallet_files.iter().map(|it| it.settings.path.clone()).collect();
         }
-        node_files.iter().try_for_each(File::write)?;
+        parts().flat_map(|it| &it.copies).try_for_each(File::write)?;
+        for file in node_files.iter().chain(parts().map(|it| &it.settings)) {
+            file.write()?;
+            if file.is_added_to() {
+                let name = file.path.display();
+                out.progress(format_args!(
+                    "added to {name}, which takes effect once its program restarts"
+                ));
+            }
+        }
+        for Part { folder, token, .. } in parts().filter(|it| !nodes_token(&it.folder).exists()) {
+            File::copy(&folder.join(token), nodes_token(folder), Readers::OwnerOnly)?.write()?;
+        }
+        nodes::keep_tokens(folder, &node_files[0])?;
         written.nodes = node_files.into_iter().map(|file| file.path).collect();
         Ok(written)
     }
 
-    /// A TOML file, which names the ledger.
-    fn settings(&self, path: PathBuf, text: String) -> File {
-        let has_secret = self.args.ledger.has_secret();
-        let readers = if has_secret { Readers::OwnerOnly } else { Readers::Anyone };
-        File { path, text, readers }
+    /// Adds the parts that are new to a node's file, and refuses an option that would have no effect.
+    fn fit_node(
+        &self,
+        file: &mut Settings,
+        tower_table: Option<&str>,
+        is_new: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let Args { api, tls, group, wallet, ledger_ca_file, .. } = &self.args;
+        if let Some(table) = tower_table {
+            if is_new(tower::FOLDER) {
+                file.add_table("tower", table)?;
+            }
+            ensure!(
+                file.get("tower")?.is_some(),
+                "{} no longer has the watchtower of an earlier run. To have a new one, take away \
+                 tower/, tower.token and tower.pem",
+                file.path.display()
+            );
+            file.require("tower.url", "--tower")?;
+        }
+        for name in wallets::FOLDERS.into_iter().filter(|it| is_new(it)) {
+            file.add_pay_token(&format!("{name}.token"))?;
+        }
+        if !api.is_empty() || *tls || !wallet.is_empty() {
+            file.require("api.listen", "--api")?;
+            file.require("api.tls", "--api and --tls")?;
+        }
+        if !group.is_empty() {
+            file.require("group.nodes", "--group")?;
+        }
+        // Otherwise these serve the new part.
+        if !wallets::FOLDERS.into_iter().chain([tower::FOLDER]).any(is_new) {
+            file.require("ledger", "--ledger")?;
+            ledger_ca_file
+                .iter()
+                .try_for_each(|_| file.require("ledger_ca_file", "--ledger-ca-file"))?;
+            ["peers", "names"].iter().try_for_each(|it| file.require(it, "the cards"))?;
+        }
+        Ok(())
     }
 
-    /// For a folder that goes to another machine: its settings, and copies of the public files that
-    /// they name. `text` gets the values that all such templates have.
-    fn files_apart(
+    /// A TOML file, which names the ledger.
+    fn settings(&self, path: PathBuf, text: String) -> Result<Settings> {
+        let has_secret = !self.args.ledger.hidden_parts().is_empty();
+        let readers = if has_secret { Readers::OwnerOnly } else { Readers::Anyone };
+        Settings::new(path, text, readers)
+    }
+
+    /// `text` gets the values that all such templates have.
+    fn part(
         &self,
         folder: &Path,
-        settings: &str,
+        (settings, token): (&str, &'static str),
         text: impl FnOnce(&[(&str, &str)]) -> Result<String>,
-    ) -> Result<Vec<File>> {
+    ) -> Result<Part> {
         let Args { ledger, ledger_ca_file, .. } = &self.args;
-        let copy = |from: &Path, name| File::copy(from, folder.join(name), Readers::Anyone);
-        let mut files = vec![copy(&self.args.folder.join("manifest.json"), "manifest.json")?];
-        files.extend(ledger_ca_file.as_ref().map(|it| copy(it, "ledger.pem")).transpose()?);
         let comment = if ledger_ca_file.is_some() { "" } else { "# " };
         let text = text(&[
             ("MEMBER", &self.member.to_string()),
@@ -209,8 +290,13 @@ impl Site {
             ("LEDGER_URL", &quoted(ledger.expose_secret())),
             ("LEDGER_CA", &format!("{comment}ledger_ca_file = \"ledger.pem\"")),
         ])?;
-        files.push(self.settings(folder.join(settings), text));
-        Ok(files)
+        let (settings, mut copies) = (self.settings(folder.join(settings), text)?, Vec::new());
+        if settings.is_new() {
+            let copy = |from: &Path, name| File::copy(from, folder.join(name), Readers::Anyone);
+            copies.push(copy(&self.manifest_file, "manifest.json")?);
+            copies.extend(ledger_ca_file.as_ref().map(|it| copy(it, "ledger.pem")).transpose()?);
+        }
+        Ok(Part { folder: folder.into(), settings, copies, token })
     }
 
     fn report(&self, written: &Written, out: Output) -> Result<()> {

@@ -8,14 +8,16 @@ use headwater_format::Manifest;
 use headwater_http::TlsFiles;
 use headwater_node::GROUP_SIZE;
 
-use super::files::{File, fill, keep_token, quoted};
+use super::files::{fill, keep_token, quoted};
 use super::places::{Place, Servers};
+use super::settings::{Settings, refuse_to_write_anew};
 use super::{Args, Site, wallets};
 use crate::commands::card::{FinishedCard, read_card};
 
 const TEMPLATE: &str = include_str!("node.template.toml");
 const TOKEN_FILES: [&str; 3] = ["read.token", "pay.token", "admin.token"];
 const NODE_NAMES: [&str; GROUP_SIZE] = ["a", "b", "c"];
+const LOCAL_API: &str = "127.0.0.1:7400";
 const GROUP_PORT: u16 = 7404;
 pub const CERTIFICATE: &str = "api.pem";
 
@@ -25,6 +27,8 @@ pub struct Nodes {
     /// Where a group's nodes reach each other.
     pub inner: Vec<Place>,
     pub api: Servers,
+    /// As it was given: one for all nodes, or one for each.
+    given_api: Vec<Place>,
     peers: String,
     names: String,
 }
@@ -48,9 +52,11 @@ impl Nodes {
         let peers = addresses.iter().filter(|(peer, _)| **peer != member);
         let peers = Vec::from_iter(peers.map(|(peer, at)| format!("{peer} = {}", one_or_list(at))));
 
-        ensure!([1, own.len()].contains(&args.api.len()), "--api: give one, or one for each node");
+        let given_api =
+            if args.api.is_empty() { vec![LOCAL_API.parse()?] } else { args.api.clone() };
+        ensure!([1, own.len()].contains(&given_api.len()), "--api: give one, or one for each node");
         let mut api = Vec::new();
-        for (given, node) in args.api.iter().cycle().zip(&own) {
+        for (given, node) in given_api.iter().cycle().zip(&own) {
             let place = if given.is_unspecified() { given.on_host_of(node) } else { given.clone() };
             api.extend((!api.contains(&place)).then_some(place));
         }
@@ -59,13 +65,19 @@ impl Nodes {
             inner: inner_places(&own, &args.group)?,
             own,
             api: Servers::new(api, args.tls || is_open),
+            given_api,
             peers: peers.join("\n"),
             names: names.into_values().collect(),
         })
     }
 
+    /// Whether it is a group on several machines.
+    pub fn is_spread(&self) -> bool {
+        self.own.iter().any(|it| !it.is_loopback() && it.host != self.own[0].host)
+    }
+
     /// `tower` is the `[tower]` table, if there is one.
-    pub fn files(&self, site: &Site, tower: Option<&str>) -> Result<Vec<File>> {
+    pub fn files(&self, site: &Site, tower: Option<&str>) -> Result<Vec<Settings>> {
         let Site { args, .. } = site;
         let example = "# [tower]\n# url = \"https://tower.example.com:7402\"\n\
                        # token_file = \"tower.token\"\n# ca_file = \"tower.pem\"";
@@ -86,33 +98,38 @@ impl Nodes {
                 ("DATA", &format!("data{suffix}")),
                 ("LEDGER_URL", &quoted(args.ledger.expose_secret())),
                 ("LEDGER_CA", &ledger_ca),
-                ("LISTEN", &self.own[at].listen_for_nodes().to_string()),
+                ("LISTEN", &self.own[at].listen_for_card().to_string()),
                 ("PEERS", &self.peers),
-                ("GROUP", &self.group_table(at)),
+                ("GROUP", &self.group_table(at, !args.group.is_empty())),
                 ("NAMES", &self.names),
-                ("API", &args.api[at % args.api.len()].listen().to_string()),
+                ("API", &self.given_api[at % self.given_api.len()].listen().to_string()),
                 ("TLS", &tls),
                 ("WALLET_TOKENS", &wallet_tokens),
                 ("TOWER", tower.unwrap_or(example)),
             ];
             let path = args.folder.join(format!("node{suffix}.toml"));
-            Ok(site.settings(path, fill(TEMPLATE, &values)?))
+            let tokens = TOKEN_FILES.into_iter().chain(["tower.token", "wallet.token"]);
+            match tokens.map(|it| args.folder.join(it)).find(|it| it.exists()) {
+                Some(token) if !path.exists() => Err(refuse_to_write_anew(&path, &token)),
+                _ => site.settings(path, fill(TEMPLATE, &values)?),
+            }
         };
         (0..self.own.len()).map(file).collect()
     }
 
-    pub fn keep_secrets(&self, folder: &Path) -> Result<()> {
+    pub fn keep_certificate(&self, folder: &Path) -> Result<()> {
         if self.api.has_tls {
             let tls =
                 TlsFiles { certificate: folder.join(CERTIFICATE), key: folder.join("api.key") };
             tls.create_self_signed(&self.api.hosts())?;
         }
-        TOKEN_FILES.iter().try_for_each(|name| keep_token(&folder.join(name)))
+        Ok(())
     }
 
-    fn group_table(&self, at: usize) -> String {
+    fn group_table(&self, at: usize, is_given: bool) -> String {
         let Some(place) = self.inner.get(at) else { return String::new() };
-        let (name, listen) = (NODE_NAMES[at], place.listen_for_nodes());
+        let name = NODE_NAMES[at];
+        let listen = if is_given { place.listen() } else { place.listen_for_card() };
         let listed = NODE_NAMES.iter().zip(&self.inner);
         let listed: String = listed.map(|(name, at)| format!("{name} = \"{at}\"\n")).collect();
         format!(
@@ -120,6 +137,16 @@ impl Nodes {
              [group]\nname = \"{name}\"\nlisten = \"{listen}\"\n\n[group.nodes]\n{listed}"
         )
     }
+}
+
+/// Makes those that `file` lists, if they are missing.
+pub fn keep_tokens(folder: &Path, file: &Settings) -> Result<()> {
+    for name in TOKEN_FILES {
+        if file.lists_token(name)? {
+            keep_token(&folder.join(name))?;
+        }
+    }
+    Ok(())
 }
 
 fn inner_places(own: &[Place], given: &[Place]) -> Result<Vec<Place>> {

@@ -64,15 +64,18 @@ impl Place {
         other.with_port(self.port)
     }
 
-    /// For a server that takes tokens: its IP address alone, or for a name every interface.
+    /// Its IP address alone, or for a name every interface.
     pub fn listen(&self) -> SocketAddr {
         (self.ip().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.port).into()
     }
 
-    /// For a link between nodes, whose public address is often not the machine's own.
-    pub fn listen_for_nodes(&self) -> SocketAddr {
+    /// A card says where other firms call. A public address there is often a router's, at which the
+    /// machine cannot listen.
+    pub fn listen_for_card(&self) -> SocketAddr {
         match self.listen() {
             address if address.ip().is_loopback() => address,
+            SocketAddr::V4(address) if address.ip().is_private() => address.into(),
+            SocketAddr::V6(address) if address.ip().is_unique_local() => address.into(),
             SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, self.port).into(),
             SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, self.port).into(),
         }

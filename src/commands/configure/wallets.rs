@@ -8,13 +8,15 @@ use headwater_files::{
 };
 use headwater_format::{Address, HeadAddress, SecretKey};
 
-use super::files::{File, Folders, fill, keep_token, nodes_token, quoted};
+use super::files::{Folders, fill, keep_token, quoted};
 use super::places::Servers;
-use super::{Site, nodes};
+use super::{Part, Site, nodes};
 
 const TEMPLATE: &str = include_str!("wallet.template.toml");
 pub const FOLDERS: [&str; 2] = ["wallet", "standby"];
 pub const SETTINGS: &str = "wallet.toml";
+const NODE_TOKEN: &str = "node.token";
+const PARTNER_TOKEN: &str = "partner.token";
 
 /// It names the key's file too.
 pub fn account_name(text: &str) -> Result<String> {
@@ -58,15 +60,16 @@ pub fn files(
     site: &Site,
     wallets: &Servers,
     (folders, accounts): &(Folders, Vec<Account>),
-) -> Result<Vec<File>> {
+) -> Result<Vec<Part>> {
     let (api, owner) = (&site.nodes.api, site.funds_key());
     let account = |Account { name, address, .. }: &Account| {
         let address = address.map(|it| format!("\naddress = \"{it}\"")).unwrap_or_default();
         format!("[accounts.{name}]\nkey = \"{}\"\nowner = \"{owner}\"{address}", key_file(name))
     };
-    let accounts = Vec::from_iter(accounts.iter().map(account)).join("\n\n");
+    let tables = Vec::from_iter(accounts.iter().map(account)).join("\n\n");
     let tls = wallets.tls_line(r#"tls = { certificate = "wallet.pem", key = "wallet-tls.key" }"#);
-    let (urls, mut files) = (wallets.urls(), Vec::new());
+    let (urls, mut parts) = (wallets.urls(), Vec::<Part>::new());
+    let is_standby_new = folders.paths().get(1).is_some_and(|it| !it.join(SETTINGS).exists());
     for (at, folder) in folders.paths().iter().enumerate() {
         let partner = urls.get(1 - at).map(|url| {
             format!(
@@ -77,27 +80,54 @@ pub fn files(
             )
         });
         let token = partner.as_ref().map(|_| "  { file = \"partner.token\", scope = \"pay\" },\n");
+        // A standby takes the orders that its partner takes.
+        let named_payees = parts.first().map(|it| it.settings.get("named_payees")).transpose()?;
+        let comment = if named_payees.flatten() == Some(true.into()) { "" } else { "# " };
         let values: [(_, &str); _] = [
+            ("NAMED_PAYEES", &format!("{comment}named_payees = true")),
             ("LISTEN", &wallets.places[at].listen().to_string()),
             ("TLS", &tls),
             ("PARTNER_TOKEN", token.unwrap_or_default()),
             ("MEMBER_URL", &quoted(&api.urls().join(","))),
             ("MEMBER_CA", &api.tls_line(r#"ca_file = "api.pem""#)),
             ("PARTNER", partner.as_deref().unwrap_or_default()),
-            ("ACCOUNTS", &accounts),
+            ("ACCOUNTS", &tables),
         ];
         let text = |common: &[(&str, &str)]| fill(TEMPLATE, &[common, &values].concat());
-        files.extend(site.files_apart(folder, SETTINGS, text)?);
+        let mut part = site.part(folder, (SETTINGS, NODE_TOKEN), text)?;
+        let file = &mut part.settings;
+        if let Some(table) = &partner {
+            if is_standby_new {
+                file.add_table("partner", table)?;
+                file.add_pay_token(PARTNER_TOKEN)?;
+            }
+            file.require("partner.url", "--wallet")?;
+        }
+        file.require("api.listen", "--wallet")?;
+        file.require("api.tls", "--wallet and --tls")?;
+        for Account { name, .. } in accounts {
+            file.require(&format!("accounts.{name}.owner"), "--account")?;
+        }
+        if is_standby_new {
+            let edits = file.edits(&["journal", "named_payees"])?;
+            ensure!(
+                edits.is_empty(),
+                "{} has its own `{}`, which a new standby would lack: make the standby from a copy \
+                 of that folder, as docs/operate/standby.md says",
+                file.path.display(),
+                edits.join("`, `")
+            );
+        }
+        parts.push(part);
     }
-    Ok(files)
+    Ok(parts)
 }
 
 /// Returns each account's address.
-pub fn write(
+pub fn keep_secrets(
     site: &Site,
     wallets: &Servers,
     (folders, accounts): &(Folders, Vec<Account>),
-    files: &[File],
 ) -> Result<BTreeMap<String, HeadAddress>> {
     folders.create()?;
     let mut addresses = BTreeMap::new();
@@ -115,7 +145,11 @@ pub fn write(
         let address = address.unwrap_or(Address::new(site.funds_key(), Some(first_key)));
         addresses.insert(name.clone(), address.named(site.manifest.head_id()));
     }
-    let partners = (wallets.places.len() > 1).then_some("partner.token");
+    let partners = (wallets.places.len() > 1).then_some(PARTNER_TOKEN);
+    if folders.paths().get(1).is_some_and(|it| !it.join(SETTINGS).exists()) {
+        // The first wallet may have had its settings before it had a partner.
+        keep_token(&folders.source_of(PARTNER_TOKEN))?;
+    }
     for name in ["gateway.token", "monitor.token"].into_iter().chain(partners) {
         folders.share(name, keep_token)?;
     }
@@ -125,10 +159,6 @@ pub fn write(
         folders.spread(&certificate, nodes::CERTIFICATE, Readers::Anyone)?;
     }
     // A node counts its limits by token, so each wallet has its own.
-    folders.paths().iter().try_for_each(|folder| keep_token(&folder.join("node.token")))?;
-    files.iter().try_for_each(File::write)?;
-    for folder in folders.paths() {
-        File::copy(&folder.join("node.token"), nodes_token(folder), Readers::OwnerOnly)?.write()?;
-    }
+    folders.paths().iter().try_for_each(|folder| keep_token(&folder.join(NODE_TOKEN)))?;
     Ok(addresses)
 }

@@ -95,6 +95,7 @@ impl Firm {
             self.note("FUNDS_PUBLIC_KEY", &printed, "public key");
             self.note("FUNDS_ADDRESS", &printed, "address");
         } else if kind == "configure" {
+            assert!(!self.folder.join("funds.key").exists(), "it would go to every node");
             self.note("NODE_FUEL_ADDRESS", &printed, "  node");
             self.note("TOWER_FUEL_ADDRESS", &printed, "  watchtower");
             self.note("ACCOUNT_ADDRESS", &printed, "The account main");
@@ -169,6 +170,14 @@ async fn twelve_commands_and_no_edits_set_up_a_firm_with_tls_a_watchtower_and_wa
         transfers.push(serde_json::from_str::<Value>(&report).unwrap()["transfer"].take());
     }
 
+    // A feed shows a payer by its plain address, and a refund goes there.
+    let feed = format!("{}/v1/incoming", pay.split_once("/v1/").unwrap().0);
+    let feed: Value = serde_json::from_str(&bolt.repeat(&[feed], "\"received\"").await).unwrap();
+    let received = feed["payments"].as_array().unwrap().iter().find(|it| it["kind"] == "received");
+    let refund = pay.replace("BOLTS_ACCOUNT_ADDRESS", text(&received.unwrap()["from"][0]));
+    let refund = refund.replace("invoice-1", "refund-1").replace("250", "50");
+    bolt.repeat(&[refund], r#""status":"saved""#).await;
+
     // Each of the two wallets knows the payment, and pays with no other wallet and one node gone.
     for command in at_either(pay) {
         acme.repeat(&[command], text(&transfers[0])).await;
@@ -183,7 +192,7 @@ async fn twelve_commands_and_no_edits_set_up_a_firm_with_tls_a_watchtower_and_wa
     bolt.take_step(lone.last().unwrap());
     bolt.repeat(std::slice::from_ref(pay), text(&transfers[1])).await;
     let balances = format!("{}/v1/balances", pay.split_once("/v1/").unwrap().0);
-    bolt.repeat(&[balances], "\"20250\"").await;
+    bolt.repeat(&[balances], "\"20200\"").await;
     for firm in [&acme, &bolt] {
         let kit = firm.folder.with_file_name("tower").join("tower/data/exit-kit.json");
         wait_for(None, || async { headwater_files::ExitKit::read(&kit) }).await.unwrap();

@@ -1,5 +1,6 @@
 //! Firms set up a head with the commands of `docs/operate/join.md`, each in a folder of its own.
 
+mod additions;
 mod manual;
 mod parts;
 mod reloads;

@@ -14,6 +14,8 @@ use crate::support::*;
 const PARTS: &str = "--api node.example:7400 --tower [2001:db8::1]:7402 \
                      --wallet one.example:7403,192.0.2.7:7403 --account desk,payroll";
 
+const TOKENS: &str = "read.token pay.token admin.token";
+
 /// The first firm's folder, and its command with no options. No ledger runs at the plan's port.
 pub fn ready(address: &str) -> ((TempDir, Plan), PathBuf, String) {
     let (root, plan) = (folder_for_processes(), Plan::new(spec(2)).unwrap());
@@ -31,7 +33,7 @@ pub fn edit(file: &Path, old: &str, new: &str) {
     fs::write(file, text.replacen(old, new, 1)).unwrap();
 }
 
-fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
     let read = |path: PathBuf| match path.is_dir() {
         true => files_in(&path),
@@ -88,21 +90,28 @@ fn a_rerun_finishes_the_work_and_replaces_nothing() {
     assert_fails(&folder, &full, "node.toml exists already");
     assert_eq!(files_in(&folder), plain);
     fs::remove_file(folder.join("node.toml")).unwrap();
+    assert_fails(&folder, &full, "node.toml is missing");
+    TOKENS.split(' ').for_each(|it| fs::remove_file(folder.join(it)).unwrap());
     let (first, whole) = (run(&folder, &full), files_in(&folder));
-    assert_eq!(whole[&folder.join("pay.token")], plain[&folder.join("pay.token")]);
     assert_eq!((run(&folder, &full), files_in(&folder)), (first.clone(), whole.clone()));
 
     // As if it was killed between the wallets' key and their certificate.
-    for unwritten in "node.toml wallet.token standby.token wallet/wallet.toml standby/wallet.toml \
-                      wallet/wallet.pem standby/wallet.pem standby/wallet-tls.key"
-        .split(' ')
-    {
+    let unwritten = "node.toml tower/tower.toml tower.token wallet.token standby.token wallet/wallet.toml \
+                     standby/wallet.toml wallet/wallet.pem standby/wallet.pem standby/wallet-tls.key";
+    for unwritten in unwritten.split(' ').chain(TOKENS.split(' ')) {
         fs::remove_file(folder.join(unwritten)).unwrap();
     }
     assert_eq!(run(&folder, &full), first);
     let again = files_in(&folder);
     let is_kept = |(path, contents): (&PathBuf, &Vec<u8>)| again[path] == *contents;
-    assert!(whole.iter().filter(|it| !it.0.ends_with("wallet.pem")).all(is_kept));
+    let is_new = |path: &Path| TOKENS.split(' ').chain(["wallet.pem"]).any(|it| path.ends_with(it));
+    assert!(whole.iter().filter(|it| !is_new(it.0)).all(is_kept));
+
+    // As if it was killed after the node's file.
+    for unwritten in ["tower/tower.toml", "tower.token", "standby/wallet.toml", "standby.token"] {
+        fs::remove_file(folder.join(unwritten)).unwrap();
+    }
+    assert_eq!((run(&folder, &full), files_in(&folder)), (first.clone(), again));
 
     // A key that is lost, or that has gone to its machine, gets no other in its place.
     fs::remove_file(folder.join("tower/tower-fuel.key")).unwrap();
@@ -114,7 +123,6 @@ fn a_rerun_finishes_the_work_and_replaces_nothing() {
     assert!(run(&folder, &full)["tower"].is_null());
     assert_eq!(files_in(&folder), left);
 
-    fs::remove_file(folder.join("node.toml")).unwrap();
     let elsewhere = full.replace("node.example", "other.example");
     assert_fails(&folder, &elsewhere, "api.pem does not name other.example");
     fs::remove_file(folder.join("standby.token")).unwrap();
@@ -136,7 +144,9 @@ fn an_account_keeps_its_address_with_a_new_key_and_no_journal() {
         fs::copy(folder.join("new.key"), folder.join(wallet).join("accounts/desk.key")).unwrap();
     }
     assert_eq!(address(), before);
-    fs::remove_file(folder.join("wallet/wallet.toml")).unwrap();
+    for unwritten in ["wallet/wallet.toml", "wallet.token"] {
+        fs::remove_file(folder.join(unwritten)).unwrap();
+    }
     assert_eq!((run(&folder, &full), address()), (first, before));
 }
 
@@ -163,6 +173,64 @@ fn parts_that_could_not_reach_each_other_are_refused() {
         assert!(!output.status.success() && said.contains(complaint), "{options}: {said}");
     }
     assert_eq!(files_in(&folder), before);
+}
+
+#[test]
+fn a_group_on_several_machines_is_not_set_up_beside_the_funds_key() {
+    let (_held, folder, configure) = ready("a.example:7401,b.example:7401,c.example:7401");
+    let before = files_in(&folder);
+    assert_fails(&folder, &configure, "offline/funds.key is the funds key");
+    assert_eq!(files_in(&folder), before);
+    fs::rename(folder.join("offline/funds.key"), folder.join("cold")).unwrap();
+    assert_fails(&folder, &configure, "cold is the funds key");
+    fs::remove_file(folder.join("cold")).unwrap();
+    run(&folder, &configure);
+}
+
+#[test]
+fn a_private_address_is_not_widened() {
+    let (_held, folder, configure) = ready("10.0.0.1:7401,[fd00::2]:7401,192.0.2.3:7401");
+    fs::remove_dir_all(folder.join("offline")).unwrap();
+    run(&folder, &format!("{configure} --group 192.0.2.1:7404,[2001:db8::2]:7404,c.example:7404"));
+    for (node, wanted) in [
+        ("a", "10.0.0.1:7401 192.0.2.1:7404"),
+        ("b", "[fd00::2]:7401 [2001:db8::2]:7404"),
+        ("c", "0.0.0.0:7401 0.0.0.0:7404"),
+    ] {
+        let config =
+            headwater_node::check(&folder.join(format!("node-{node}.toml"))).unwrap().config;
+        assert_eq!(format!("{} {}", config.listen, config.group.unwrap().listen), wanted);
+    }
+}
+
+#[test]
+fn a_key_in_the_path_of_the_ledgers_url_is_not_for_all_to_read() {
+    let (_held, folder, configure) = ready("node.example:7401");
+    run(&folder, &format!("{configure}/gateway-key"));
+    assert_eq!(folder.join("node.toml").metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+/// Python's `ssl` is OpenSSL, as in curl and Node.js.
+#[test]
+fn openssl_trusts_all_the_certificates_from_one_file() {
+    const HANDSHAKES: &str = "
+import ssl
+stems = {'api.pem': 'api.key', 'tower/tower.pem': 'tower/tower-tls.key', 'wallet/wallet.pem': 'wallet/wallet-tls.key'}
+trusting = ssl.create_default_context(cadata=''.join(open(it).read() for it in stems))
+for files in stems.items():
+    serving, there, back = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.MemoryBIO(), ssl.MemoryBIO()
+    serving.load_cert_chain(*files)
+    client, server = trusting.wrap_bio(back, there, server_hostname='127.0.0.1'), serving.wrap_bio(there, back, True)
+    for side in [client, server] * 3:
+        try: side.do_handshake()
+        except ssl.SSLWantReadError: pass
+    client.do_handshake()
+";
+    let (_held, folder, configure) = ready("node.example:7401");
+    run(&folder, &format!("{configure} --tls --tower 127.0.0.1:7402 --wallet 127.0.0.1:7403"));
+    let mut python = std::process::Command::new("python3");
+    let output = python.current_dir(&folder).args(["-c", HANDSHAKES]).output_in_time().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
