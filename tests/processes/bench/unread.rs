@@ -7,14 +7,14 @@ use serde_json::json;
 use super::{RUN, report, start, workload};
 
 #[test]
-fn a_head_that_ends_in_a_stall_is_not_checked_and_its_pause_has_its_true_time() {
+fn a_head_that_ends_in_a_stall_is_not_checked_and_its_fault_has_its_true_time() {
     let folder = tempfile::tempdir().unwrap();
     let text = std::fs::read_to_string(workload("stall")).unwrap();
     let calm = text.split("[[faults]]").next().unwrap().replace("count = 2", "count = 1");
     // Only each member's last transfer is sent. The blocks are too slow for a close.
     let idle = calm.replace("[100, 100]", "[0, 0]").replace("block_s = 0.2", "block_s = 60");
     let idle = idle.replace("deposits = 3", "deposits = 0").replace("wals = 3", "wals = 0");
-    let rest = "[[faults]]\nat_s = 1\nfor_s = 900\nkind = 'pause'\nmembers = [1]\n[expect]";
+    let rest = "[[faults]]\nat_s = 1\nfor_s = 900\nkind = 'kill'\nmembers = [1]\n[expect]";
     let text = idle + rest + text.split("[expect]").nth(1).unwrap();
     std::fs::write(folder.path().join("w.toml"), text).unwrap();
     let report = report(start(folder.path(), &["bench", "w.toml"]));
