@@ -15,14 +15,14 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use headwater_group::Event;
-use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES, Message};
+use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::direct::Direct;
 use super::frame::is_refusal;
-use super::pump::{Cargo, Feed, HEAVY_BYTES, Outgoing, Pump, pump};
+use super::pump::{Bulk, Cargo, Feed, HEAVY_BYTES, Outgoing, Pump, pump};
 use super::secure::{Stream, in_time};
 use super::wire::{Wire, describe};
 use crate::driver::{Input, Inputs};
@@ -123,13 +123,9 @@ impl Link {
         }
     }
 
-    pub fn stage_bulk(&mut self, message: Arc<Message>, is_packed: bool) {
+    pub fn stage_bulk(&mut self, bulk: Arc<Bulk>) {
         self.direct.iter_mut().for_each(|direct| direct.want_bulk());
-        self.feed.stage(if is_packed {
-            Outgoing::PackedBulk(message)
-        } else {
-            Outgoing::Bulk(message)
-        });
+        self.feed.stage(Outgoing::Bulk(bulk));
     }
 
     /// Sends all that is staged in one write. After an error the link is to be dropped.

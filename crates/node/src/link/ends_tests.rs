@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::Poll;
 
 use headwater_format::{Chunk, decode, encode};
@@ -15,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::ends::{Second, keep};
 use super::frame::EMPTY_FRAME;
-use super::pump::HEAVY_BYTES;
+use super::pump::{Bulk, HEAVY_BYTES};
 use super::tests::{identity, meet};
 use super::wire::describe;
 use super::{Addresses, Link, Mesh, Remote, Stream, frame, is_refusal};
@@ -197,12 +196,12 @@ async fn messages_of_any_size_and_number_are_heard_whole_and_in_order() {
 
 #[tokio::test]
 async fn a_peer_that_does_not_read_overflows_its_queue_and_is_let_go() {
-    let (mebibyte, slice) = (frame(&vec![0_u8; 1 << 20]), Arc::new(slice(1)));
+    let (mebibyte, slice) = (frame(&vec![0_u8; 1 << 20]), Bulk::new(slice(1), false));
     for (second, is_bulk) in [(never(), false), (never(), true), (None, false)] {
         let (End { mut link, mut queue }, _peer) = bare(second).await;
         let mut sends = (0..10_000).map(|_| {
             match is_bulk {
-                true => link.stage_bulk(slice.clone(), false),
+                true => link.stage_bulk(slice.clone()),
                 false => link.stage(mebibyte.clone()),
             }
             link.flush()
@@ -220,7 +219,7 @@ async fn either_side_gets_a_connection_for_bulk_data_and_votes_pass_it_while_it_
         ends.rotate_left(usize::from(!is_from_dialler));
         let [mut from, mut to] = ends;
         to.link.pause_bulk(true);
-        (0..1_000).for_each(|first| from.link.stage_bulk(Arc::new(slice(first)), false));
+        (0..1_000).for_each(|first| from.link.stage_bulk(Bulk::new(slice(first), false)));
         let receive = async {
             for turn in 0..50 {
                 to.link.stage(frame(&Message::Ping(turn)));
@@ -266,7 +265,7 @@ async fn a_leaders_packed_slices_arrive_as_they_were() {
     let message = Message::Slice(Slice { author: 0, is_to_pass_on: false, first: 1, chunks });
     assert!(super::packing::pack(frame(&message)).len() < 25_000);
     for is_packed in [true, false, true] {
-        from.link.stage_bulk(Arc::new(message.clone()), is_packed);
+        from.link.stage_bulk(Bulk::new(message.clone(), is_packed));
         tokio::select! {
             heard = to.bulk() => assert!(heard == message),
             (_, why) = from.failure() => panic!("{why}"),
@@ -286,7 +285,7 @@ async fn a_vote_among_bulk_data_ends_the_link() {
 async fn a_link_ends_if_its_bulk_data_has_no_connection_or_a_silent_one() {
     let (mut silent, _votes, _bulk) = bare_with_bulk().await;
     let (mut unopened, _peer) = bare(never()).await;
-    unopened.link.stage_bulk(Arc::new(slice(1)), false);
+    unopened.link.stage_bulk(Bulk::new(slice(1), false));
     tokio::time::pause();
     assert!(unopened.failure().await.1.contains("no connection for bulk data"));
     assert!(silent.failure().await.1.contains("gone silent"));

@@ -27,6 +27,7 @@ pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use parties::{Beside, Contact, Parties, Proven, Turn};
 pub use peers::Peers;
 pub use port::Port;
+pub use pump::Bulk;
 pub use release_call::ReleaseCall;
 pub use secure::{
     Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time, spoken_version,

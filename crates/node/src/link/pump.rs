@@ -3,7 +3,7 @@
 
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -45,24 +45,41 @@ pub enum Outgoing {
     /// For a mate. The task packs it.
     Frame(Bytes),
     /// The task encodes it.
-    Bulk(Arc<Message>),
-    /// The same from a group's leader, whose upload is scarcer than its processor time.
-    PackedBulk(Arc<Message>),
+    Bulk(Arc<Bulk>),
+}
+
+/// A message that links share.
+pub struct Bulk {
+    message: Message,
+    /// At a group's leader, whose upload is scarcer than its processor time. The first link packs it.
+    packed: Option<OnceLock<Bytes>>,
+}
+
+impl Bulk {
+    pub fn new(message: Message, is_packed: bool) -> Arc<Self> {
+        Arc::new(Self { message, packed: is_packed.then(OnceLock::new) })
+    }
+
+    fn packed(&self) -> Option<Bytes> {
+        Some(self.packed.as_ref()?.get_or_init(|| pack(frame(&self.message))).clone())
+    }
 }
 
 impl Outgoing {
     fn push_to(self, wire: &mut Wire) {
         match self {
             Self::Frame(frame) => wire.push(pack(frame)),
-            Self::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
-            Self::PackedBulk(message) => wire.push(pack(frame(&*message))),
+            Self::Bulk(bulk) => match bulk.packed() {
+                Some(frame) => wire.push(frame),
+                None => frame_pieces(&bulk.message).for_each(|it| wire.push(it)),
+            },
         }
     }
 
     fn weight(&self) -> usize {
         weight(match self {
             Self::Frame(frame) => frame.len(),
-            Self::Bulk(message) | Self::PackedBulk(message) => encoded_len(&**message),
+            Self::Bulk(bulk) => encoded_len(&bulk.message),
         })
     }
 }
@@ -243,4 +260,11 @@ async fn hear<T>(
         }
     }
     bail!("its connection for bulk data has gone silent")
+}
+
+#[test]
+fn all_links_send_the_bytes_that_the_first_has_packed() {
+    let bulk = Bulk::new(Message::Ping(7), true);
+    let [first, second] = [(); 2].map(|()| bulk.packed().unwrap());
+    assert_eq!(first.as_ptr(), second.as_ptr());
 }
