@@ -135,3 +135,52 @@ A starting node refused a transfer after 0.5 s, and first looked it up in histor
 They now wait for as long as a job is reading the state, and for 30 s at most in case the disk hangs. The limit on memory still holds, and what it turns away is not looked up. A node that waits for a peer still refuses after 0.5 s, as that may never end. The price is that a client hears nothing during a load.
 
 Three members with 2 million entries carried 20,000 transfers a second, and one was killed. On a busy Zen 5, the build before refused 5,869 and had a longest wait of 5.0 s, and this one refused none and had 2.2 s, in one run each. On a quiet Zen 3 this one had 1.26 and 1.23 s, with none refused. What is left is the load itself.
+
+## When every member is short of processor
+
+The trials above had one slow member among idle ones. `scripts/overload_trial.py` gives each node one core of its own, and the driver others. All figures here are from a busy Zen 5 with AVX-512, with the data in memory.
+Its neighbours moved a rate by a fifth from one run to the next, so the shares of a profile are the firmer figures.
+
+**With few entries the driver hides the problem.** It holds back a transfer until its inputs are saved, so with a million entries only a third of what was offered was ever refused. The runs below had 4 million.
+
+Advice ends at 1 s, so every refused transfer returns within about a second. Refusals therefore grow with the backlog, however cheap each is. And each was parsed for its cost, put in a table, paid for and repaid.
+
+| Three members offered 450,000 a second for 7 s, one run each | Before | After |
+|---|---|---|
+| The network thread's share of the busiest member | 20% | 7% |
+| Thousands saved a second: in the first 20 s; to the end of the drain | 85; 84 | 105; 90 |
+| MiB, from the third second to the last | 567 to 635 | 577 to 682 |
+
+Three changes went in together, and were not timed apart.
+
+| Change | Why |
+|---|---|
+| **A full member refuses a whole frame unread** | The table's cache misses and the parsing were a third of that thread's time. |
+| **A token's sockets rest,** so that it gets 100,000 refusals a second for each core | Only this bounds the share. The backlog then waits in order at the client, and the socket's own buffers empty in a fraction of a second. |
+| **A resend joins its first copy in the server,** by a hash of its bytes | At the member it was checked again. It came a second behind its first copy, which was then mostly saved, so history had to answer it. |
+
+**The cost** is that a client with a large backlog hears `busy` later: after up to 7 s in that run, in which the transfer waited in the client's own queue. Every transfer is also hashed once more, which is 0.1% of the profile.
+A resend by `POST`, or on another connection, still goes to the member.
+
+| Not kept | Result |
+|---|---|
+| Advice that grows with the backlog | Only reasoned. It [failed before](#what-failed), and binds no client that ignores it. |
+| Refusing the part of a frame that does not fit unread too | Only reasoned. One token's long frames of junk would then keep an overload from ending. |
+| Batches of clients' transfers of a sixteenth of the backlog | The checks' share was 41.5 and 40.1% without it, and 41.3 and 42.5% with it. |
+
+With a fault at the busiest member in an overload of three times the peak, every audit was clean. These are single runs, in thousands saved in each second from the one before the fault. The group's head had one lone member besides.
+
+| Fault | Seconds | MiB: before; at most |
+|---|---|---|
+| A lone member pauses for 2 s | 123 0 0 66 131 126 | 330; 525 |
+| It is killed | 109 5 17 145 118 97 | 323; 485 |
+| A group's leader is killed | 138 71 118 86 105 53 | 403; 503 |
+| It pauses for 2 s | 85 75 82 25 21 60 | 350; 487 |
+
+**What stands in the way of 90% in every second.**
+
+- The first second saves 60 to 100%. We did not trace it, but a token's credit is still growing then.
+- At the end of a drain only the busiest member's clients are left, and those seconds save 40 to 100%, with that member's core full. It then takes in every transfer itself: the intake, the network and the vote have 30% of its time, against 17%.
+  So the peak itself is lower for such traffic.
+- Clients' transfers have forgeries among them, and peers' have none. Each has up to 512 others checked again.
+- A leader that wakes from a pause costs its group two slow seconds, in that one run. We guess that it passes its old backlog to the new leader, which checks each transfer again and looks it up in history.

@@ -74,3 +74,13 @@ No run has had a machine for each node, which is what would show the 327,000/s.
 A follower could send the member's own lane to its peers, which would take another third off the leader. Followers have no lasting links to peers, so that needs a change of protocol.
 
 A transfer that waits long enough to be answered `pending` is sent to the followers for that, and again in its round. Under overload that is the leader's whole lane.
+
+## Packing a slice once
+
+Each link's task packed the leader's slices for itself, so a leader with 15 peers packed each 15 times. Trials with three members had hidden that. Now the first link packs a slice, and the others send its bytes.
+
+One group and seven lone members shared six cores of a busy Zen 5, and the group had 30% of the traffic. Packing took 7.2 and 9.6% of its leader's processor time before, and 4.0 and 3.8% after. What is left is mostly the entries for its follower.
+The rates of those runs followed the machine's other work, and show nothing.
+
+The rest of a leader's profile is as flat as a lone member's. On sixteen machines, groups saved about 80,000 a second with three nodes on each. Two of those machines had three leaders each, and five had none. Those two were the slowest, and every machine wrote about 200 MB/s.
+So that figure is of the placement more than of a group. No run has had a machine for each node with this release.
