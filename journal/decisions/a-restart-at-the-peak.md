@@ -56,6 +56,9 @@ The first two rows were a minute or two apart, at real-time priority. **On a ver
 
 Both folders gave the same image, byte for byte, with batches and without.
 
+**Whole runs, with all three.** Three members and the driver shared 8 cores, at a load average of 110 to 140. At 120,000 a second with 2 million entries, kills stopped the head for 1,527, 1,775 and 1,971 ms, **which misses the goal.**
+With 10 million at 100,000 they stopped it for 1,411 and 1,428 ms. Both audits were clean. All but 0.12 to 0.21 s of each stop lay between the process's start and its recovery, and 0.1 s of that rest is the driver's gap. No idle machine was timed here.
+
 ## What failed, and wrong guesses
 
 - **Linking new entries only after the replay,** so that those which come and go within it touch no neighbours. It saved a cache miss for each, and gained nothing that we could see: 1,224 to 1,468 ms against 1,145 to 1,390.
