@@ -55,6 +55,7 @@ mod keeper;
 mod lives;
 mod old_rounds;
 mod recovery;
+mod returning;
 mod running;
 #[cfg(test)]
 mod tests;
@@ -97,6 +98,7 @@ impl Member {
         self.follow_amendments();
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
+        self.run_next_batch();
         self.derive_rounds();
         self.recover();
         self.keeper.inherit_hearing();

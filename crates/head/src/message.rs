@@ -189,6 +189,16 @@ pub enum Fetch {
     Receipt {
         id: TransferId,
     },
+    /// Up to just before `until`, and on to a certificate.
+    SomeRounds {
+        from: u64,
+        until: u64,
+    },
+    SomePieces {
+        checkpoint: u64,
+        from: u32,
+        until: u32,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -212,6 +222,12 @@ pub enum Found {
     /// Another of these, as a zstd frame.
     Packed(Vec<u8>),
     Receipt(Box<Receipt>),
+    /// As `Rounds`, with each one's results as a log keeps them, or no bytes.
+    Ran {
+        rounds: Vec<FetchedRound>,
+        #[borsh(deserialize_with = "crate::sizes::read_pieces")]
+        results: Vec<Vec<u8>>,
+    },
 }
 
 /// The headers that lead from a round to a later certificate.

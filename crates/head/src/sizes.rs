@@ -112,7 +112,7 @@ impl MessageKind {
 impl FoundKind {
     pub(crate) fn most_bytes(self) -> usize {
         match self {
-            Self::Rounds | Self::RoundsBefore => ROUNDS,
+            Self::Rounds | Self::RoundsBefore | Self::Ran => ROUNDS,
             Self::Packed if mutant("refuse-large-packed-rounds") => 2 * REPLY_BYTES,
             Self::Packed => packed(ROUNDS),
             Self::Index => INDEX,

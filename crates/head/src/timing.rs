@@ -87,6 +87,8 @@ pub const ROUND_AFTER_US: u64 = 500_000;
 
 // Fetching
 
+/// While replies come this soon, more are asked for at once. None is asked for twice any sooner.
+pub const PROMPT_REPLY_US: u64 = 400_000;
 /// A source that takes longer over a reply is passed over, while there are others.
 pub const SLOW_REPLY_US: u64 = 1_000_000;
 pub const FETCH_TIMEOUT_US: u64 = 3_000_000;

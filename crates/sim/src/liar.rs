@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Beat, Certificate, Chunk, Domain, Hash, HeadView, HeaderRef, HeaderSignature, Operation,
-    PartSignature, Phase, Seal, SealVersion, SecretKey, Transfer, decode, encode,
+    Beat, Certificate, Chunk, Domain, Hash, HeadView, HeaderRef, HeaderSignature, Invalid,
+    Operation, PartSignature, Phase, Round, Seal, SealVersion, SecretKey, Transfer, decode, encode,
 };
 use headwater_head::{
     Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing, Succession,
 };
+use headwater_store::{lean_results, results_from_lean};
 
 use crate::lie::Lie;
 use crate::node::Task;
@@ -243,8 +244,31 @@ impl World {
                 .map(|found| Message::Fetched { asked, found })
                 .into_iter()
                 .collect(),
+            (
+                Lie::FalseDebits | Lie::FalseReasons,
+                Message::Fetched { asked, found: Found::Ran { rounds, mut results } },
+            ) => {
+                for (round, lean) in rounds.iter().zip(&mut results) {
+                    let (header, inputs) = (round.header.clone(), round.inputs.clone());
+                    let Some(mut results) = results_from_lean(&inputs, lean) else { continue };
+                    match lie {
+                        Lie::FalseDebits => {
+                            results.debits.iter_mut().for_each(|it| it.1.entry.amount ^= 1)
+                        }
+                        _ => results.skipped.iter_mut().for_each(|it| it.1 = Invalid::OldMemo),
+                    }
+                    *lean = lean_results(&Round { header, inputs, results });
+                }
+                vec![Message::Fetched { asked, found: Found::Ran { rounds, results } }]
+            }
             (Lie::Trickle { is_slow }, Message::Fetched { asked, mut found }) => {
                 match &mut found {
+                    Found::Ran { rounds, results } => {
+                        rounds.truncate(
+                            1 + rounds.iter().take_while(|it| it.certificate.is_none()).count(),
+                        );
+                        results.truncate(rounds.len());
+                    }
                     Found::Rounds(rounds) => rounds.truncate(
                         1 + rounds.iter().take_while(|it| it.certificate.is_none()).count(),
                     ),
@@ -469,7 +493,13 @@ impl World {
         let how = self.dice.index(6);
         match &mut found {
             _ if how == 0 => return self.dice.percent(50).then_some(Found::Nothing),
-            Found::Rounds(rounds) | Found::RoundsBefore(rounds, _) => {
+            Found::Ran { results, .. } if self.dice.percent(50) => {
+                for lean in results.iter_mut().filter(|it| !it.is_empty()) {
+                    let at = self.dice.index(lean.len());
+                    lean[at] ^= 1;
+                }
+            }
+            Found::Rounds(rounds) | Found::RoundsBefore(rounds, _) | Found::Ran { rounds, .. } => {
                 let at = self.dice.index(rounds.len());
                 let round = &mut rounds[at];
                 match how {

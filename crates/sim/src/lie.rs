@@ -28,6 +28,10 @@ pub enum Lie {
     Trickle {
         is_slow: bool,
     },
+    /// Sends true rounds, with other amounts in their debits. Only scripts tell it, and the next.
+    FalseDebits,
+    /// Or with other reasons for the transfers that they skipped.
+    FalseReasons,
     /// Claims that a newer process has the member's key.
     FalseTwin,
     /// Replays what a member's processes have said of each other, and has them say more.
@@ -113,6 +117,8 @@ impl Lie {
                 | FrozenHeight
                 | InStateTransfer
                 | Trickle { .. }
+                | FalseDebits
+                | FalseReasons
                 | WithholdProposals
                 | FalseBlame
                 | FalseTrouble
@@ -157,6 +163,7 @@ impl Lie {
             Self::InRecovery => "lie: in recovery",
             Self::InStateTransfer => "lie: in state transfer",
             Self::Trickle { .. } => "lie: trickle",
+            Self::FalseDebits | Self::FalseReasons => "lie: false results",
             Self::FalseTwin => "lie: false twin",
             Self::TwoLeaders => "lie: another seal for each machine",
             Self::TwoRuns => "lie: another run for each machine",

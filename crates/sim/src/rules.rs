@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Hash, Header, HeaderRef, HeaderSignature, Hold, Parcel, Round, Transfer};
-use headwater_head::{LinkId, Message, Ticket};
+use headwater_head::{Fetch, LinkId, Message, Ticket};
 use headwater_store::Record;
 
 use crate::Verdict;
@@ -57,7 +57,10 @@ impl World {
             this.signed.retain(|signed, _| *signed < round.header.number);
         }
         head.check_events(round)?;
-        head.rounds.insert(round.header.hash(), round.clone());
+        let (earlier, number) =
+            (head.rounds.insert(round.header.hash(), round.clone()), round.header.number);
+        let is_alike = earlier.is_none_or(|it| it.results == round.results);
+        require!(P4, is_alike, "node {node} has other results of round {number} than its peers");
         head.model.execute(round)
     }
 
@@ -70,6 +73,13 @@ impl World {
                 let parts = beat.parts(self.heads[self.nodes[node].head].id);
                 beat.header.map_or(Ok(()), |it| self.on_signature(node, it, parts.of_header))?;
                 parts.hold.map_or(Ok(()), |hold| self.on_hold(node, hold))
+            }
+            Message::Fetched { asked, .. } => {
+                let (rounds, pieces) =
+                    ("a stretch of rounds was served", "a stretch of pieces was served");
+                self.paths.reach_if(matches!(asked, Fetch::SomeRounds { .. }), rounds);
+                self.paths.reach_if(matches!(asked, Fetch::SomePieces { .. }), pieces);
+                Ok(())
             }
             Message::Synced { .. } => self.check_greeting(node, link),
             Message::Parcel { ref parcel, .. } if self.setup.is_relaying() => {

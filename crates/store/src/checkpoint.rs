@@ -27,6 +27,9 @@ const LEAST_SAVED_SHARE: usize = 8;
 const FOOTER_BYTES: u64 = 16;
 /// A power cut costs a download no more than this.
 const SYNCED_BYTES: usize = 16 << 20;
+/// No round waits behind a download's writes, and the head waits for their end.
+const DOWNLOAD_STEP_BYTES: usize = 4 << 20;
+const LONG_DOWNLOAD_PIECES: usize = 256;
 const COMPLETE: &str = "checkpoint-";
 const PARTIAL: &str = "partial-";
 /// An outdated checkpoint, for the next to overwrite. Freeing that much and allocating it again
@@ -146,6 +149,18 @@ impl<'a> Stored<'a> {
     }
 }
 
+/// A piece that has been hashed and packed, which any thread can do.
+pub struct ReadyPiece {
+    hash: Hash,
+    stored: Stored<'static>,
+}
+
+impl ReadyPiece {
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+}
+
 fn read_piece(file: &dyn DiskFile, offset: u64, hash: &Hash) -> io::Result<Vec<u8>> {
     Stored::read(file, offset)?.into_piece(hash)
 }
@@ -261,7 +276,9 @@ impl Database {
             Err(error) if is_damage(&error) => reuse_or_create(disk, &name)?,
             other => other?,
         };
-        let file = SteppedFile::new(file, self.step_bytes()).direct();
+        let is_long_download = keep.len() >= LONG_DOWNLOAD_PIECES;
+        let step_bytes = if is_long_download { DOWNLOAD_STEP_BYTES } else { self.step_bytes() };
+        let file = SteppedFile::new(file, step_bytes).direct();
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
         for hash in keep {
             match Stored::read(&*partial.file.file, partial.end) {
@@ -283,15 +300,36 @@ impl Database {
         if pieces.iter().any(|piece| piece.as_ref().len() > MAX_PIECE_BYTES) {
             return Err(misuse(format!("a checkpoint piece is over {MAX_PIECE_BYTES} bytes")));
         }
+        let may_pack = self.shared.checkpoints.may_pack;
+        self.add_to_partial(number, |partial| {
+            let put = |piece| partial.put(piece_hash(piece), &Stored::of(piece, may_pack));
+            pieces.iter().map(AsRef::as_ref).try_for_each(put)
+        })
+    }
+
+    /// It touches no disk.
+    pub fn ready_piece(&self, piece: Vec<u8>) -> ReadyPiece {
+        let (hash, Stored { is_packed, bytes }) =
+            (piece_hash(&piece), Stored::of(&piece, self.shared.checkpoints.may_pack));
+        let bytes = if is_packed { bytes.into_owned() } else { piece };
+        ReadyPiece { hash, stored: Stored { is_packed, bytes: bytes.into() } }
+    }
+
+    /// As [`Self::put_pieces`], for pieces that match a checkpoint's index.
+    pub fn put_ready_pieces(&self, number: u64, pieces: &[ReadyPiece]) -> io::Result<()> {
+        self.add_to_partial(number, |partial| {
+            pieces.iter().try_for_each(|it| partial.put(it.hash, &it.stored))
+        })
+    }
+
+    fn add_to_partial(
+        &self,
+        number: u64,
+        add: impl FnOnce(&mut Partial) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut partials = self.shared.checkpoints.partial.lock();
         let partial = partials.get_mut(&number).ok_or_else(|| not_begun(number))?;
-        let may_pack = self.shared.checkpoints.may_pack;
-        let put = |piece| partial.put(piece_hash(piece), &Stored::of(piece, may_pack));
-        pieces
-            .iter()
-            .map(AsRef::as_ref)
-            .try_for_each(put)
-            .inspect_err(|_| _ = partials.remove(&number))
+        add(partial).inspect_err(|_| _ = partials.remove(&number))
     }
 
     /// Durable on return.

@@ -136,6 +136,19 @@ pub fn read_results(inputs: &RoundInputs, reader: &mut impl Read) -> io::Result<
     Ok(RoundResults { ids, skipped, debits })
 }
 
+/// For a peer that has the round's inputs.
+pub fn lean_results(round: &Round) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_results(round, &mut bytes).expect("writing to a Vec cannot fail");
+    bytes
+}
+
+/// The ids are worked out from the `inputs`. All else is only what the bytes say.
+pub fn results_from_lean(inputs: &RoundInputs, mut bytes: &[u8]) -> Option<RoundResults> {
+    let results = bytes.starts_with(&LEAN.to_le_bytes()).then(|| read_results(inputs, &mut bytes));
+    results?.ok().filter(|_| bytes.is_empty())
+}
+
 fn ids_of(inputs: &RoundInputs, skipped: &[(u32, Invalid)]) -> Vec<TransferId> {
     let body = |bytes| Outline::of(bytes).map(|outline| outline.body(bytes));
     let bodies: Vec<_> = inputs.transfers().map(|bytes| body(bytes).unwrap_or_default()).collect();

@@ -49,7 +49,7 @@ mod writer;
 
 pub use bulk::Stretch;
 pub use cache::old_reads_of_this_thread;
-pub use checkpoint::{MAX_PIECE_BYTES, checkpoint_digest, piece_hash};
+pub use checkpoint::{MAX_PIECE_BYTES, ReadyPiece, checkpoint_digest, piece_hash};
 pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
@@ -61,6 +61,7 @@ pub use history::{
     Thinning, Trust, VolumeConfig, VolumeName, check_excerpts, check_rounds, decode_part,
     encode_part, is_as_recorded,
 };
+pub use lean_round::{lean_results, results_from_lean};
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};
 pub use log::{DurableWrite, Log};

@@ -32,6 +32,7 @@ use self::watch::Watch;
 use crate::config::Identity;
 use crate::interface::Effect;
 use crate::jobs::parting::Inherited;
+use crate::jobs::redo::{Rounds, Spent};
 use crate::jobs::state::{FullRound, Plain, Ran, SharedState, View, run_chosen};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
@@ -273,6 +274,12 @@ impl Executor {
     pub fn start_replay(&mut self, rounds: Vec<FetchedRound>, out: &mut Outbox) {
         let state = self.begin_job(rounds.last().map_or(0, |round| round.header.number), out);
         out.run(Task::Replay { load: self.loads, state, rounds });
+    }
+
+    /// The same for fetched rounds, up to round `last`.
+    pub fn start_batch(&mut self, last: u64, batch: Vec<Rounds>, spent: Spent, out: &mut Outbox) {
+        let state = self.begin_job(last, out);
+        out.run(Task::Redo { load: self.loads, state, batch, spent });
     }
 
     fn begin_job(&mut self, replays: u64, out: &Outbox) -> SharedState {

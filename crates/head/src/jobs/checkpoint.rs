@@ -4,7 +4,7 @@ use std::io;
 
 use headwater_format::{CheckpointRef, Hash};
 use headwater_mutants::mutant;
-use headwater_store::{Database, piece_hash};
+use headwater_store::{Database, ReadyPiece, piece_hash};
 
 /// The next pieces of checkpoint `number`.
 pub(crate) struct Pieces {
@@ -38,6 +38,20 @@ pub(super) fn resume_download(
 ) -> io::Result<Downloaded> {
     let stored = db.begin_checkpoint(number, index)?;
     store_download(db, number, stored, &index[stored..], Vec::new())
+}
+
+/// For pieces that have been checked, and follow the `stored` ones of so many in `all`.
+pub(super) fn store_checked(
+    db: &Database,
+    number: u64,
+    (stored, all): (usize, usize),
+    pieces: &[ReadyPiece],
+) -> io::Result<Downloaded> {
+    db.put_ready_pieces(number, pieces)?;
+    match stored + pieces.len() {
+        pieces_stored if pieces_stored < all => Ok(Downloaded::Partly { number, pieces_stored }),
+        _ => db.finish_checkpoint(number).map(|_| Downloaded::Wholly),
+    }
 }
 
 /// `wanted` has the hashes of all the pieces after the `stored` ones.

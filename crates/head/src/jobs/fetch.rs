@@ -1,6 +1,7 @@
 //! Both ends of a fetch: reading rounds and checkpoints for a peer, and checking what one has sent.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::{io, sync::Arc};
 
 use headwater_format::{
@@ -11,10 +12,13 @@ use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
 
 use super::load::anchor;
+use super::stretch;
 use crate::message::{Fetch, FetchedRound, Found, FoundKind, Onward};
 use crate::sizes::{MOST_PIECES, REPLY_BYTES};
 use crate::unwritten::Unwritten;
 
+/// So many pieces take one read of the disk.
+const RUN_PIECES: usize = 16;
 const LEAST_PACKED_BYTES: usize = 256 << 10;
 /// Only addresses repeat, and a quick level finds them.
 const PACKING_LEVEL: i32 = -3;
@@ -57,9 +61,11 @@ pub(crate) fn find(
 ) -> io::Result<Found> {
     let last = if mutant("serve-the-left-out-a-later-life") { u64::MAX } else { last };
     let reaches = match asked {
-        Fetch::Rounds { from } => from,
+        Fetch::Rounds { from } | Fetch::SomeRounds { from, .. } => from,
         Fetch::History { until, .. } => until.saturating_sub(1),
-        Fetch::Index { checkpoint } | Fetch::Pieces { checkpoint, .. } => checkpoint,
+        Fetch::Index { checkpoint }
+        | Fetch::Pieces { checkpoint, .. }
+        | Fetch::SomePieces { checkpoint, .. } => checkpoint,
         Fetch::Receipt { .. } | Fetch::Held | Fetch::Skipped { .. } => u64::MAX,
     };
     match asked {
@@ -67,6 +73,7 @@ pub(crate) fn find(
         Fetch::Rounds { from } => {
             find_rounds(&Rounds { db, unwritten, last }, from, false).map(packed)
         }
+        Fetch::SomeRounds { from, until } => stretch::find_rounds(db, from..until, last),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
         Fetch::Receipt { .. } => Ok(Found::Nothing),
         Fetch::Held => Ok(Found::Held(db.held_history())),
@@ -78,18 +85,29 @@ pub(crate) fn find(
             Some(index) => Ok(Found::Index(index)),
             None => find_earlier_checkpoint(db, checkpoint, last),
         },
-        Fetch::Pieces { checkpoint, from } => {
-            let (mut pieces, mut bytes) = (Vec::new(), 0);
-            while bytes < REPLY_BYTES
-                && pieces.len() < MOST_PIECES
-                && let Some(piece) = db.piece(checkpoint, from as usize + pieces.len())?
-            {
-                bytes += piece.len();
-                pieces.push(piece);
-            }
-            Ok(if pieces.is_empty() { Found::Nothing } else { Found::Pieces(pieces) })
+        Fetch::Pieces { checkpoint, from } => find_pieces(db, checkpoint, from..u32::MAX),
+        Fetch::SomePieces { checkpoint, from, until } => find_pieces(db, checkpoint, from..until),
+    }
+}
+
+fn find_pieces(db: &Database, checkpoint: u64, wanted: Range<u32>) -> io::Result<Found> {
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    let (first, end) = (wanted.start as usize, wanted.end as usize);
+    let mut run = Vec::new().into_iter();
+    for index in (first..end).take(MOST_PIECES) {
+        if run.len() == 0 {
+            run = db.sound_pieces(checkpoint, index..end.min(index + RUN_PIECES)).into_iter();
+        }
+        let piece =
+            run.next().flatten().map_or_else(|| db.piece(checkpoint, index), |it| Ok(Some(it)));
+        let Some(piece) = piece? else { break };
+        bytes += piece.len();
+        pieces.push(piece);
+        if bytes >= REPLY_BYTES {
+            break;
         }
     }
+    Ok(if pieces.is_empty() { Found::Nothing } else { Found::Pieces(pieces) })
 }
 
 /// The head stands still while a lone member fetches rounds, and this nearly halves them.
@@ -190,7 +208,11 @@ pub(super) fn with_transfers(round: FetchedRound) -> VerifiedRound {
 }
 
 /// Whether all members certified these rounds, with exactly these inputs.
-fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&Onward>) -> bool {
+pub(super) fn are_certified(
+    manifest: &Manifest,
+    rounds: &[FetchedRound],
+    onward: Option<&Onward>,
+) -> bool {
     let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
     let later = onward.into_iter().flat_map(|Onward { headers, certificate }| {
         headers.iter().map(|it| (it, None)).chain([(&certificate.header, Some(&**certificate))])

@@ -15,8 +15,10 @@ pub(crate) mod mend;
 pub(crate) mod open_rounds;
 pub(crate) mod parting;
 mod reading;
+pub(crate) mod redo;
 pub(crate) mod replay;
 pub(crate) mod state;
+pub(crate) mod stretch;
 pub(crate) mod upkeep;
 pub(crate) mod verdicts;
 
@@ -31,7 +33,9 @@ use headwater_format::{
 };
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
-use headwater_store::{Caller, Chosen, Database, Horizon, Payable, Skipped, SkippedTransfer};
+use headwater_store::{
+    Caller, Chosen, Database, Horizon, Payable, ReadyPiece, Skipped, SkippedTransfer,
+};
 
 use self::awaited::Awaited;
 use self::checkpoint::Downloaded;
@@ -40,8 +44,10 @@ use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
 use self::mend::{Mended, Need};
 use self::parting::Inherited;
+use self::redo::{Redone, Rounds, Spent};
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Plain, Ran, SharedState};
+use self::stretch::{Failure, Sound, Wares};
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
@@ -99,6 +105,12 @@ pub(crate) enum Task {
         load: u64,
         state: SharedState,
         rounds: Vec<FetchedRound>,
+    },
+    Redo {
+        load: u64,
+        state: SharedState,
+        batch: Vec<Rounds>,
+        spent: Spent,
     },
     /// Certified rounds of this node's own log.
     ReadLog {
@@ -164,6 +176,13 @@ pub(crate) enum Task {
         rounds: Vec<FetchedRound>,
         onward: Option<Onward>,
     },
+    CheckStretch {
+        haul: u64,
+        items: std::ops::Range<u64>,
+        wares: Wares,
+        manifest: Arc<Manifest>,
+        found: Found,
+    },
     CompareHeader {
         number: u64,
         hash: Hash,
@@ -178,6 +197,12 @@ pub(crate) enum Task {
         stored: usize,
         wanted: Vec<Hash>,
         pieces: Vec<Vec<u8>>,
+    },
+    StoreChecked {
+        number: u64,
+        stored: usize,
+        all: usize,
+        pieces: Vec<ReadyPiece>,
     },
     Upkeep {
         on_ledger: Payable,
@@ -211,6 +236,15 @@ pub(crate) enum Finished {
     Replayed {
         load: u64,
         replayed: Replayed,
+    },
+    Redone {
+        load: u64,
+        redone: Option<Redone>,
+    },
+    StretchChecked {
+        haul: u64,
+        from: u64,
+        checked: Result<Sound, Failure>,
     },
     LogRead {
         from: u64,
@@ -306,8 +340,9 @@ impl Job {
             | Task::CheckChunks { .. }
             | Task::Free(_)
             | Task::Read { .. }
+            | Task::CheckStretch { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
-            Task::Execute { .. } | Task::Replay { .. } => JobKind::Execute,
+            Task::Execute { .. } | Task::Replay { .. } | Task::Redo { .. } => JobKind::Execute,
             Task::Intake(_) => JobKind::Intake,
             Task::Load { .. }
             | Task::ReadLog { .. }
@@ -315,6 +350,7 @@ impl Job {
             | Task::WriteCheckpoint(_)
             | Task::ResumeDownload { .. }
             | Task::StoreDownload { .. }
+            | Task::StoreChecked { .. }
             | Task::Mend { .. }
             | Task::Upkeep { .. } => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
@@ -344,6 +380,17 @@ impl Job {
             }
             Task::Replay { load, state, rounds } => {
                 Finished::Replayed { load, replayed: replay::run(&state, rounds) }
+            }
+            Task::Redo { load, state, batch, spent } => {
+                Finished::Redone { load, redone: redo::run(&state, batch, spent) }
+            }
+            Task::CheckStretch { haul, items, wares, manifest, found } => {
+                let (from, checked) =
+                    (items.start, stretch::check(db, &manifest, (&wares, items), found));
+                Finished::StretchChecked { haul, from, checked }
+            }
+            Task::StoreChecked { number, stored, all, pieces } => {
+                Finished::Downloaded(checkpoint::store_checked(db, number, (stored, all), &pieces))
             }
             Task::ReadLog { from } => Finished::LogRead { from, found: fetch::read_log(db, from) },
             Task::Intake(turn) => Finished::Intake(turn()),

@@ -29,6 +29,7 @@ const PROOF_COST: usize = 20;
 pub(crate) type SharedState = Arc<RwLock<State>>;
 
 /// What a member knows of its state without taking the lock.
+#[derive(Clone)]
 pub(crate) struct View {
     pub header: Header,
     pub entry_count: u64,

@@ -94,7 +94,8 @@ impl Keeper {
         let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
         let has_ended = has_ended && !mutant("await-absent-history");
         self.serving.relaying.advance(&self.mates, has_ended, &mut self.out);
-        if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
+        let is_replaying = voter.is_some() && self.executor.has_job() && self.is_behind();
+        if self.executor.is_loaded() && !self.catch_up.is_fetching() && !is_replaying {
             let (paths, leavers) =
                 (self.paths(), &voter.and(self.stayers_to_ask()).unwrap_or_default());
             let Self { identity, links, mates, out, .. } = self;
@@ -175,11 +176,10 @@ impl Keeper {
 impl Voter {
     fn tend_links(&mut self, keeper: &mut Keeper) {
         let is_stalled = keeper.report(Some(self)).is_stalled();
-        let awaited = keeper.catch_up.awaited_link();
         keeper.serving.guests.send_away_overdue(&mut keeper.out);
         for peer in keeper.identity.peers() {
-            let Keeper { links, out, .. } = keeper;
-            let is_excused = links.link_to(peer) == awaited;
+            let Keeper { links, catch_up, out, .. } = keeper;
+            let is_excused = links.link_to(peer).is_some_and(|it| catch_up.awaits(it));
             if links.ping_or_give_up(peer, is_stalled, is_excused, out) {
                 self.disconnect(peer, "it has gone silent", keeper);
             }

@@ -176,6 +176,7 @@ fn largest_found(kind: FoundKind, noise: &mut Noise) -> Found {
     match kind {
         FoundKind::Rounds => Found::Rounds(rounds(noise)),
         FoundKind::RoundsBefore => rounds_before(noise),
+        FoundKind::Ran => Found::Ran { rounds: rounds(noise), results: vec![Vec::new(); 2] },
         FoundKind::Packed => {
             let found = rounds_before(noise);
             assert!(unpacked(packed(found.clone())) == found);

@@ -3,7 +3,8 @@
 //! Invariant: nothing fetched is used before it has been tied to a certificate, so a lying source
 //! only costs time. The one exception is a checkpoint that this member's own group vouches for.
 //! A source keeps its turn only while its replies are full and prompt, so that time is bounded.
-//! While one reply is replayed, the next is checked, and a third is on its way.
+//! While one reply is replayed, the next is checked, and a third is on its way. A voter that lacks
+//! much first has a [`Spread`] ask all peers at once.
 
 use std::sync::Arc;
 
@@ -14,17 +15,23 @@ use headwater_step::LogPosition;
 use headwater_store::checkpoint_digest;
 
 use super::sources::{Asked, Candidates, Chooser, Source};
+use super::spread::Spread;
 use crate::config::{Identity, LinkId};
 use crate::executor::Executor;
 use crate::jobs::Task;
 use crate::jobs::checkpoint::Downloaded;
 use crate::jobs::fetch::{VerifiedRound, unpacked};
+use crate::jobs::redo::{Rounds, Spent};
+use crate::jobs::stretch::{Failure, Goods, Sound, Wares};
 use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
 use crate::sizes::REPLY_BYTES;
 use crate::timing::{FETCH_TIMEOUT_US, LOST_REPLY_US, NEXT_SOURCE_US, backed_off_us};
 use crate::trouble::Trouble;
+
+/// Each batch ends with a check of the state's roots, and the log has at most two to write.
+const BATCH_STRETCHES: usize = 8;
 
 /// A certified round, and a checkpoint from which it can be reached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,8 +56,15 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
+    /// For what came in no source's turn.
+    const OF_ALL: Self = Self { turn: u64::MAX, is_full: true, is_slow: false };
+
+    fn is_quick(self) -> bool {
+        self.is_full && !self.is_slow
+    }
+
     fn keeps_turn(self) -> bool {
-        (self.is_full && !self.is_slow) || mutant("keep-a-slow-source")
+        self.is_quick() || mutant("keep-a-slow-source")
     }
 }
 
@@ -100,6 +114,12 @@ pub(crate) struct CatchUp {
     nearer_target: Option<Target>,
     /// The rounds up to here are certified, though their certificate is of one that has yet to come.
     run_before_certificate: u64,
+    spread: Spread,
+    may_run_batches: bool,
+    /// By the last stretch of rounds.
+    spent: Spent,
+    /// The checkpoint that has just been fetched. The rounds after it are fetched while it loads.
+    fetched: Option<u64>,
 }
 
 impl CatchUp {
@@ -125,6 +145,10 @@ impl CatchUp {
             storing: None,
             nearer_target: None,
             run_before_certificate: 0,
+            spread: Spread::default(),
+            may_run_batches: false,
+            spent: Spent::default(),
+            fetched: None,
         }
     }
 
@@ -142,9 +166,13 @@ impl CatchUp {
         self.nearer_target.map_or(0, |target| target.checkpoint.number)
     }
 
-    /// The link on which a reply is expected.
-    pub fn awaited_link(&self) -> Option<LinkId> {
-        self.asked.map(|asked| asked.link)
+    /// Whether a reply is expected on that link.
+    pub fn awaits(&self, link: LinkId) -> bool {
+        self.asked.is_some_and(|asked| asked.link == link) || self.spread.awaits(link)
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.asked.is_some() || self.spread.wares().is_some()
     }
 
     /// While it is, nothing else may write a checkpoint.
@@ -166,23 +194,52 @@ impl CatchUp {
         let executed = if is_mending { certified } else { executor.executed() };
         self.run_before_certificate = self.run_before_certificate.min(executed);
         let is_ready = is_mending || executor.is_loaded();
+        let may_spread = candidates.links.is_some() && !is_mending && !out.has_log_failed();
+        if let Some(checkpoint) = self.fetched.take().filter(|_| may_spread) {
+            self.spread_rounds(checkpoint + 1, target, out);
+        }
+        let is_spread_wanted = match self.spread.wares() {
+            Some(Wares::Pieces { .. }) => is_ready && self.download.is_some(),
+            _ => !executor.cannot_load(),
+        };
+        if !may_spread || !is_spread_wanted || target.number <= executed {
+            self.spread.stop();
+        }
+        self.spread.advance(candidates, out);
         if !is_ready || target.number <= executed || out.has_log_failed() {
             (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
                 (self.failures, self.time_outs, self.trouble) = Default::default();
                 self.chooser.forgive_all();
+                self.spread.forget_sources();
             }
             return;
         }
         let is_file_busy = self.storing.is_some() || executor.is_writing_checkpoint();
         let is_busy = self.verifying.is_some() || (self.download.is_some() && is_file_busy);
+        if self.spread.wares().is_some()
+            || (executor.has_job() && self.may_run_batches && !is_mending)
+        {
+            if !is_busy {
+                self.store_spread_pieces(out);
+            }
+            return;
+        }
         // Waiting for the log keeps fetched rounds from piling up in memory.
         if is_busy || !out.is_durable(self.appended_at_last_reply) {
             return;
         }
         if let Some((found, delivery)) = self.reply.take() {
             self.appended_at_last_reply = out.appended();
-            if let Some(next) = self.use_reply(found, delivery, target.number, out) {
+            let next = self.use_reply(found, delivery, target.number, out);
+            // Asking ahead would keep a quick source's turn going to the end.
+            let is_to_spread = |next: &Fetch| {
+                may_spread
+                    && delivery.is_quick()
+                    && (self.may_run_batches || matches!(next, Fetch::Pieces { .. }))
+                    && self.spread.is_untried()
+            };
+            if let Some(next) = next.filter(|it| !is_to_spread(it)) {
                 self.ask(next, target.number, candidates, out);
             }
             return;
@@ -204,8 +261,87 @@ impl CatchUp {
             let sources = candidates.all().count();
             let certified = certified.max(self.run_before_certificate);
             let fetch = self.first_missing(target.checkpoint, executed, certified, sources);
-            self.ask(fetch, target.number, candidates, out);
+            let is_spread = may_spread
+                && self.failures == 0
+                && match (fetch, &self.download) {
+                    (Fetch::Rounds { from }, _) if from <= executed + 1 => {
+                        self.spread_rounds(from, target, out)
+                    }
+                    (Fetch::Pieces { checkpoint, from }, Some(Download { index, .. })) => {
+                        let wares = Wares::Pieces { checkpoint, index: index[..].into() };
+                        self.spread.start(wares, from.into()..index.len() as u64, out)
+                    }
+                    _ => false,
+                };
+            if !is_spread {
+                self.ask(fetch, target.number, candidates, out);
+            }
         }
+    }
+
+    fn spread_rounds(&mut self, from: u64, target: Target, out: &mut Outbox) -> bool {
+        self.spent = Spent::default();
+        self.may_run_batches && self.spread.start(Wares::Rounds, from..target.number + 1, out)
+    }
+
+    fn store_spread_pieces(&mut self, out: &mut Outbox) {
+        let Some(Download { checkpoint, index, pieces_stored }) = &self.download else { return };
+        let mut pieces = Vec::new();
+        for goods in self.spread.take(BATCH_STRETCHES, out) {
+            let Goods::Pieces(more) = goods else { panic!("a download has only pieces") };
+            pieces.extend(more);
+        }
+        if !pieces.is_empty() {
+            let (number, stored, all) = (checkpoint.number, *pieces_stored, index.len());
+            self.storing = Some(Delivery::OF_ALL);
+            out.run(Task::StoreChecked { number, stored, all, pieces });
+        }
+    }
+
+    pub fn allow_batches(&mut self, may_run: bool) {
+        self.may_run_batches = may_run;
+        if !may_run && matches!(self.spread.wares(), Some(Wares::Rounds)) {
+            self.spread.stop();
+        }
+    }
+
+    /// The rounds to run next on a state that has `executed` so many, and what was spent before them.
+    /// Unless it `is_plain`, it has uncertified rounds, and gets only one stretch.
+    pub fn take_batch(
+        &mut self,
+        executed: u64,
+        is_plain: bool,
+        out: &mut Outbox,
+    ) -> (Vec<Rounds>, Spent) {
+        let (mut batch, spent) = (Vec::new(), self.spent.clone());
+        if !matches!(self.spread.wares(), Some(Wares::Rounds)) {
+            return (batch, spent);
+        }
+        if self.spread.front() > Some(executed + 1) {
+            self.spread.stop();
+        } else if out.is_durable(self.appended_at_last_reply) {
+            for goods in self.spread.take(if is_plain { BATCH_STRETCHES } else { 1 }, out) {
+                let Goods::Rounds(rounds) = goods else { panic!("rounds were asked for") };
+                (self.spent, self.trouble) = (rounds.spent.clone(), Trouble::default());
+                self.appended_at_last_reply = out.appended();
+                batch.push(rounds);
+            }
+        }
+        (batch, spent)
+    }
+
+    pub fn on_batch_failed(&mut self, out: &mut Outbox) {
+        self.spread.give_up(out);
+    }
+
+    pub fn on_stretch_checked(
+        &mut self,
+        stretch: (u64, u64),
+        checked: Result<Sound, Failure>,
+        identity: &Identity,
+        out: &mut Outbox,
+    ) {
+        self.spread.on_checked(stretch, checked, identity, out);
     }
 
     /// It doubles once there have been as many time-outs as sources. With a fixed one, a slow disk
@@ -307,6 +443,9 @@ impl CatchUp {
         if delivery.is_full {
             self.failures = 0;
         }
+        if delivery.is_quick() && delivery.turn == self.turn {
+            self.spread.on_quick_source(self.chooser.current());
+        }
         if !delivery.keeps_turn() && delivery.turn == self.turn {
             self.end_turn(out);
         }
@@ -318,6 +457,9 @@ impl CatchUp {
     }
 
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &Outbox) {
+        if let Fetch::SomeRounds { .. } | Fetch::SomePieces { .. } = fetch {
+            return self.spread.on_fetched(link, fetch, found, out);
+        }
         self.unanswered.retain(|(it, _)| !it.is_answered_by(link, fetch));
         let Some(asked) = self.asked.take_if(|it| it.is_answered_by(link, fetch)) else { return };
         let found = unpacked(found);
@@ -407,7 +549,10 @@ impl CatchUp {
                 download.for_each(|download| download.pieces_stored = pieces_stored);
             }
             Some(Downloaded::FalsePiece) => self.distrust_source(ReplyKind::CheckpointPiece, out),
-            Some(Downloaded::Wholly) | None => self.download = None,
+            Some(Downloaded::Wholly) => {
+                self.fetched = self.download.take().map(|it| it.checkpoint.number);
+            }
+            None => self.download = None,
         }
     }
 

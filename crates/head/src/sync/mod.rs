@@ -15,6 +15,7 @@ mod replay;
 mod serving;
 mod skipped;
 mod sources;
+mod spread;
 
 pub use self::joiners::FIRST_JOINER;
 pub use catch_up::Target;

@@ -36,7 +36,7 @@ fn wide_chain(world: &mut World, coin: (EntryId, Entry)) -> Vec<Vec<u8>> {
 }
 
 /// The last member pauses, while each of the others is sent more than a parcel holds.
-fn run_full_round(world: &mut World) -> Verdict {
+pub fn run_full_round(world: &mut World) -> Verdict {
     let (paused, owner) = (world.setup.members - 1, Address::owner_only(world.address(1).owner));
     let split = world.spend(vec![Output::new(WIDTH as u64, owner); paused]);
     assert!(matches!(world.answer_to(0, &split)?, Answer::Saved { .. }));

@@ -61,6 +61,7 @@ mod slow_heads;
 mod slow_members;
 mod sole_honest;
 mod sources;
+mod spreading;
 mod stalls;
 mod transfers;
 mod twins;

@@ -52,6 +52,10 @@ fn after_the_settlement_no_answer_waits_for_the_history_of_absent_peers() {
     assert_script_catches("await-absent-history", || {
         let (mut world, paid) = long_past(Setup::default())?;
         wipe_until_filling(&mut world, 0)?;
+        let level = Some(world.saved());
+        world.wait_for("its rounds", |it| {
+            it.nodes[0].db().is_some_and(|db| db.certified() >= level)
+        })?;
         [1, 2].into_iter().for_each(|peer| world.vanish(peer));
         world.reply_to(0, Request::CloseFrom { least_snapshot: 0 })?;
         world.run_blocks(100)?;
