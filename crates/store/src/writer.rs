@@ -27,8 +27,6 @@ pub struct Writer {
     pub has_records: bool,
     syncs: u32,
     pub synced: u32,
-    /// The times of its first round and its last.
-    times_ms: Option<(u64, u64)>,
     pub staged: Vec<Staged>,
     /// It packs nothing, and writes no filler.
     is_plain: bool,
@@ -65,7 +63,6 @@ impl Writer {
             has_records,
             syncs,
             synced,
-            times_ms: None,
             staged,
             lender,
             certificate,
@@ -82,8 +79,7 @@ impl Writer {
     }
 
     pub fn traffic(&self) -> Traffic {
-        let ms = self.times_ms.map_or(0, |(first, last)| last.saturating_sub(first));
-        Traffic { bytes: self.synced, writes: self.syncs, ms }
+        Traffic { bytes: self.synced, writes: self.syncs }
     }
 
     pub fn lends_to(&self, record: &Record) -> bool {
@@ -121,10 +117,6 @@ impl Writer {
             _ => None,
         };
         match record {
-            Record::Round(round) => {
-                let time_ms = round.header.time_ms;
-                self.times_ms.get_or_insert((time_ms, time_ms)).1 = time_ms;
-            }
             Record::Certified(_) => self.certificate = Some(as_base()),
             Record::Chosen(chosen) => {
                 let as_base = packed.is_some().then(as_base);

@@ -483,10 +483,6 @@ impl DiskFile for FakeFile {
         self.change(Change::Resize(size), size)
     }
 
-    fn reserve(&self, size: u64) {
-        let _ = self.size().and_then(|old| self.resize(old.max(size)));
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.with(|medium| {
             medium.count_write()?;

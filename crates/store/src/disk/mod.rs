@@ -69,10 +69,6 @@ pub trait DiskFile: Send + Sync {
         None
     }
 
-    /// Makes it at least this long, with blocks that read as zeros and have yet to be written. It is
-    /// only advice.
-    fn reserve(&self, _size: u64) {}
-
     /// Says that it will not be read soon, so the system may reuse the memory that holds it.
     fn uncache(&self) {}
 

@@ -302,11 +302,6 @@ impl DiskFile for RealFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn reserve(&self, size: u64) {
-        let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size);
-    }
-
-    #[cfg(target_os = "linux")]
     fn uncache(&self) {
         // Only advice.
         let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);

@@ -172,10 +172,6 @@ impl DiskFile for SlowFile {
         self.inner.sync()
     }
 
-    fn reserve(&self, size: u64) {
-        self.inner.reserve(size);
-    }
-
     fn uncache(&self) {
         self.inner.uncache();
     }

@@ -32,8 +32,7 @@ impl Catalog {
     /// log, because filling it all at once holds up the log's syncs.
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
-        let needs_none = stock.traffic.is_heavy() || stock.traffic.is_quick();
-        let wanted_bytes = if needs_none { 0 } else { planned_bytes };
+        let wanted_bytes = if stock.traffic.is_heavy() { 0 } else { planned_bytes };
         let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
@@ -127,9 +126,6 @@ impl Database {
         if size < wanted_bytes {
             self.catalog().stock.unfinished = Some(unfinished);
             return Ok(());
-        }
-        if size < *planned_bytes && !self.is_traffic_heavy() {
-            file.reserve(*planned_bytes);
         }
         file.sync().inspect_err(|_| _ = disk.remove(name))?;
         let bytes = size.clamp(*planned_bytes, self.shared.config.largest_segment_bytes());

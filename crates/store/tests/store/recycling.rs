@@ -94,10 +94,9 @@ fn spares_being_zeroed(round_ms: u64) -> usize {
 }
 
 #[test]
-fn only_a_log_that_grows_slowly_has_its_spares_filled_with_zeros() {
+fn a_log_has_its_spares_filled_with_zeros_at_any_pace() {
     assert!(spares_being_zeroed(100) > 0);
-    assert_eq!(spares_being_zeroed(2), 0);
-    assert!(with_mutant("zero-a-quick-log", || spares_being_zeroed(2)) > Some(0));
+    assert!(spares_being_zeroed(2) > 0);
 }
 
 /// After a long log was cut: how many files are trash after each upkeep. A round comes before each but the last.
