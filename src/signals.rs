@@ -6,8 +6,9 @@ use std::sync::{Arc, LazyLock, mpsc};
 
 use anyhow::Result;
 use headwater_release::Image;
-use nix::sys::signal::{SigSet, Signal};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::unistd::Pid;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 static IS_STARTING: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 
@@ -47,6 +48,8 @@ impl Signals {
         // An `exec` first stops ignoring SIGPIPE, while other threads write to peers that have gone.
         (Self::all() | Signal::SIGPIPE).thread_block()?;
         end_start_at_signals()?;
+        // First, so that it is set before the reload can begin.
+        signal_hook::flag::register(SIGHUP, headwater_http::IS_RELOAD_DUE.clone())?;
         headwater_http::listen_for_hangups()?;
         let this = Self { is_stopped: Arc::default() };
         for number in [SIGTERM, SIGINT] {
@@ -66,6 +69,10 @@ impl Signals {
         }
         if self.is_stopped.load(SeqCst) {
             std::process::exit(0);
+        }
+        // It would otherwise go on with a token that the operator has just taken away.
+        if successor.keeps_settings() && headwater_http::is_reloading() {
+            let _ = kill(Pid::this(), Signal::SIGHUP);
         }
         let failure = successor.take_over();
         Self::set_takers_mask(SigSet::thread_unblock).err().unwrap_or(failure)

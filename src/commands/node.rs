@@ -26,7 +26,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         out.result(&json!({ "head": head, "member": member, "warnings": warnings }), text);
         return Ok(());
     }
-    let fuel_key = || Ok(Setup::load(&args.config)?.fuel_key);
+    let fuel_key = || Ok(headwater_node::starting_setup(&args.config)?.0.fuel_key);
     super::upgrade::run_guard(out, fuel_key, || match crate::arguments::is_trial() {
         true => headwater_node::check_start(&args.config).map(|()| None),
         false => headwater_node::run(&args.config, super::stop_signal),

@@ -6,6 +6,7 @@ mod documents;
 mod draft;
 mod folders;
 mod found;
+pub mod in_force;
 mod keys;
 mod own_secrets;
 mod payout;

@@ -1,13 +1,12 @@
 //! Reading text files.
 
-use std::fs::File;
-use std::io::Read;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::in_force;
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
@@ -18,22 +17,28 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// As [`read_text`], for a file that can be long.
 pub fn read_text_up_to(path: &Path, max_bytes: u64) -> Result<String> {
-    let (name, mut bytes) = (path.display(), Vec::new());
-    File::open(path)
-        .and_then(|file| file.take(max_bytes.saturating_add(1)).read_to_end(&mut bytes))
+    Ok(text_and_mode(path, max_bytes)?.0)
+}
+
+/// For PEM, whose parser skips what is not text.
+pub fn read_bytes(path: &Path) -> std::io::Result<Vec<u8>> {
+    Ok(in_force::read(path, MAX_FILE_BYTES)?.0)
+}
+
+fn text_and_mode(path: &Path, max_bytes: u64) -> Result<(String, u32)> {
+    let name = path.display();
+    let (bytes, mode) = in_force::read(path, max_bytes.saturating_add(1))
         .with_context(|| format!("cannot read {name}"))?;
     ensure!(bytes.len() as u64 <= max_bytes, "{name} is too large: over {} MiB", max_bytes >> 20);
     let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!is_malformed, "{name} is not valid {}: save it as UTF-8 text", encoding.name());
-    Ok(text.into_owned())
+    Ok((text.into_owned(), mode))
 }
 
 /// Refuses a file that strangers can read, or that any but its owner can change. Its group may read
 /// it, as that is how systemd and Kubernetes hand a secret to a service.
 pub fn read_secret(path: &Path) -> Result<String> {
-    let text = read_text(path)?;
-    let name = path.display();
-    let mode = path.metadata().with_context(|| format!("cannot read {name}"))?.permissions().mode();
+    let ((text, mode), name) = (text_and_mode(path, MAX_FILE_BYTES)?, path.display());
     ensure!(
         mode & 0o037 == 0,
         "{name} holds a secret, but is open to other users: run `chmod 600 {name}`"

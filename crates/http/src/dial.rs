@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use headwater_files::read_bytes;
 use reqwest::{ClientBuilder, redirect};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -62,8 +63,10 @@ impl Dialler {
 
 fn read_roots(path: &Path) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    let mut read =
-        || CertificateDer::pem_file_iter(path)?.try_for_each(|one| anyhow::Ok(roots.add(one?)?));
+    let mut read = || {
+        let pem = read_bytes(path)?;
+        CertificateDer::pem_slice_iter(&pem).try_for_each(|one| anyhow::Ok(roots.add(one?)?))
+    };
     read().with_context(|| format!("cannot read the CA file {}", path.display()))?;
     ensure!(!roots.is_empty(), "{} holds no PEM certificate", path.display());
     Ok(roots)

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use headwater_files::read_bytes;
 use headwater_threads::blocking;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::watch;
@@ -114,7 +115,8 @@ fn links(all: &[CertificateDer]) -> Result<Vec<Link>> {
 
 fn links_in(path: &Path) -> Result<Vec<Link>> {
     let read = || {
-        let all: Vec<_> = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+        let pem = read_bytes(path)?;
+        let all: Vec<_> = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>()?;
         ensure!(!all.is_empty(), "it holds no PEM certificate");
         links(&all)
     };

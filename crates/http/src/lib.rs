@@ -45,7 +45,7 @@ pub use ports::may_listen;
 pub use reply::{Progress, ReadError, read_reply};
 pub use seal::Seal;
 pub use server::{Server, raise_open_file_limit};
-pub use supervisor::{listen_for_hangups, on_hangup, report_changes};
+pub use supervisor::{IS_RELOAD_DUE, is_reloading, listen_for_hangups, on_hangup, report_changes};
 pub use tls::TlsFiles;
 pub use token::{Token, TokenId, bearer};
 pub use url::ServiceUrl;

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use anyhow::ensure;
 use axum::Router;
 use axum::body::Body;
+use headwater_files::in_force::{self, Files, Reading};
 use headwater_files::{Readers, Settings, replace};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
@@ -25,6 +26,14 @@ static RELOADS: Mutex<Vec<(&str, Reload)>> = Mutex::new(Vec::new());
 static HAS_HUNG_UP: AtomicBool = AtomicBool::new(false);
 /// A SIGHUP came before some reload was listed, whose files may have been read before it.
 static MISSED: Notify = Notify::const_new();
+
+/// For a signal handler to set. The next reload clears it as it begins.
+pub static IS_RELOAD_DUE: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// Whether some SIGHUP has yet to take its whole effect.
+pub fn is_reloading() -> bool {
+    IS_RELOAD_DUE.load(SeqCst) || RELOADS.try_lock().is_err()
+}
 
 /// From here on a SIGHUP does not end the process. A service calls it before it reads any file.
 pub fn listen_for_hangups() -> std::io::Result<()> {
@@ -52,11 +61,15 @@ pub fn listen_for_hangups() -> std::io::Result<()> {
 }
 
 /// Runs `reload` at each SIGHUP, and soon if one has come already. It must change nothing if it fails.
+/// If the program before this one has left the files of such a reload, it first runs on those.
 pub fn on_hangup(
     what: &'static str,
     reload: impl Fn() -> anyhow::Result<()> + Send + 'static,
 ) -> std::io::Result<()> {
     listen_for_hangups()?;
+    if let Some(Err(error)) = in_force::kept(what).map(|files| take_up(what, files, &reload)) {
+        warn!(why = format!("{error:#}"), "cannot go on with {what} as last read");
+    }
     let runtime = Handle::current();
     let reload = move || {
         let _inside = runtime.enter();
@@ -79,10 +92,21 @@ pub fn report_changes(settings: Settings, reloaded: &[&'static str]) -> std::io:
     })
 }
 
+fn take_up(
+    what: &str,
+    files: Files,
+    reload: impl Fn() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let reading = Reading::begin(files);
+    reload().map(|()| reading.end_as(what))
+}
+
 fn reload_all() {
     let mut report = String::new();
-    for (what, reload) in RELOADS.lock().unwrap_or_else(PoisonError::into_inner).iter() {
-        match reload().map_err(|error| format!("{error:#}")) {
+    let reloads = RELOADS.lock().unwrap_or_else(PoisonError::into_inner);
+    IS_RELOAD_DUE.store(false, SeqCst);
+    for (what, reload) in reloads.iter() {
+        match take_up(what, Files::new(), reload).map_err(|error| format!("{error:#}")) {
             Ok(()) => info!("read {what} again"),
             Err(why) => {
                 warn!(why, "cannot read {what} again");
@@ -90,6 +114,7 @@ fn reload_all() {
             }
         }
     }
+    drop(reloads);
     if let Some(path) = std::env::var_os(REPORT_VARIABLE)
         && let Err(error) = replace(Path::new(&path), report, Readers::OwnerOnly)
     {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use headwater_files::{Readers, read_secret, write_new};
+use headwater_files::{Readers, read_bytes, read_secret, write_new};
 use headwater_format::hash_of;
 use rcgen::{CertificateParams, DnType, IsCa, KeyPair};
 use rustls::client::verify_server_name;
@@ -80,8 +80,9 @@ impl TlsFiles {
 
     pub(crate) fn acceptor(&self) -> anyhow::Result<TlsAcceptor> {
         let (certificate, key) = (self.certificate.display(), self.key.display());
-        let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
-            .and_then(Iterator::collect)
+        let chain: Vec<_> = read_bytes(&self.certificate)
+            .map_err(rustls::pki_types::pem::Error::Io)
+            .and_then(|pem| CertificateDer::pem_slice_iter(&pem).collect())
             .with_context(|| format!("tls.certificate: cannot read {certificate} as PEM"))?;
         let secret =
             PrivateKeyDer::from_pem_slice(read_secret(&self.key).context("tls.key")?.as_bytes())

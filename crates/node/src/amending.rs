@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use headwater_files::in_force::{Files, Reading};
 use headwater_format::{HeadAsset, KnownManifest, Manifest, PublicKey, SecretKey, ViewQuery};
 use headwater_guard::dearer;
 use headwater_head::{Event, Incarnation, NodeKeys};
@@ -190,7 +191,11 @@ impl Preparer {
         let present = known.through(next.edition().saturating_sub(1));
         next.check_alone().context("the manifest is wrong")?;
         next.may_replace(&present).context("the manifest cannot replace the head's")?;
-        let setup = blocking(move || Setup::load(&path)).await?;
+        let setup = blocking(move || {
+            let _reading = Reading::begin(Files::new());
+            crate::next_life::take_up(&path)
+        });
+        let setup = setup.await?;
         self.membership.drop_keys_not_in(&setup);
         crate::require_new_keys_unused(&self.ledger, &next).await?;
         let issued = self.ledger.units().await.context("the main ledger")?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::Either;
-use headwater_files::fingerprint;
+use headwater_files::{fingerprint, in_force::Reading};
 use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
 use headwater_head::{Incarnation, Member, Tuning};
@@ -21,7 +21,7 @@ use headwater_threads::blocking;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
-use tracing::{error, info};
+use tracing::info;
 
 use crate::amending::{Membership, Preparer};
 use crate::checks::Checks;
@@ -31,6 +31,7 @@ use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::log_writer::{LogWriter, Tray};
+use crate::next_life::{self, LISTING, START};
 use crate::second_look::Folder;
 use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
@@ -40,7 +41,6 @@ use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, saved_note, 
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
-const START_CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// Runs the member that the file at `path` configures, until the future that `stop` makes
 /// completes. `stop` is called inside the runtime, and its future is first polled once the
@@ -49,11 +49,12 @@ pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<Option<Image>>
 where
     F: Future + Send + 'static,
 {
-    let setup = Setup::load(path)?;
+    let (setup, reading) = next_life::starting_setup(path)?;
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
     let (path, tray) = (path.to_owned(), Tray::default());
-    threads.run(tray.clone(), async move { start(path, setup, pools, tray, stop()?).await })
+    threads
+        .run(tray.clone(), async move { start(path, (setup, reading), pools, tray, stop()?).await })
 }
 
 /// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
@@ -84,26 +85,6 @@ pub fn check_with_data(path: &Path) -> Result<()> {
     storage::check(&config, manifest.head_id())
 }
 
-/// Until a stay has begun a new life, and the process could start again to enter it. One that stays
-/// behind only stalls the head, and guards. One that ends over a mistake in its files guards nothing.
-async fn run_until_next_life(driver: &mut Driver, path: &Path) -> Result<()> {
-    driver.run_until(Driver::must_start_again).await?;
-    let until_sound = async {
-        let mut said = String::new();
-        loop {
-            let path = path.to_owned();
-            let Err(why) = blocking(move || check_start(&path)).await else { return };
-            let why = format!("{why:#}");
-            if why != said {
-                error!("this node goes on in the new life once it could start again, but {why}");
-            }
-            said = why;
-            tokio::time::sleep(START_CHECK_GAP).await;
-        }
-    };
-    tokio::select! { ran = driver.run_until(|_| false) => ran, () = until_sound => Ok(()) }
-}
-
 fn ledger_client(config: &Config) -> Result<LedgerClient> {
     LedgerClient::new(
         headwater_http::ServiceUrl::list(&config.ledger),
@@ -119,7 +100,7 @@ fn checked_tower(config: &Config) -> Result<Option<(TowerConfig, headwater_http:
 /// Returns the future that drives the member until `stop` completes.
 async fn start(
     path: PathBuf,
-    setup: Setup,
+    (setup, reading): (Setup, Reading),
     pools: Pools,
     tray: Tray,
     stop: impl Future,
@@ -145,8 +126,8 @@ async fn start(
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (file, listed, to_core) = (path.clone(), membership.clone(), inputs.clone());
     let network = tokio::runtime::Handle::current();
-    on_hangup("[peers] and [group.nodes]", move || {
-        let setup = Setup::load(&file)?;
+    on_hangup(LISTING, move || {
+        let setup = next_life::take_up(&file)?;
         listed.drop_keys_not_in(&setup);
         listed.set_directory(setup.directory);
         if let Some(keys) = setup.next_keys {
@@ -182,6 +163,7 @@ async fn start(
     let bucket = Bucket::new(&config, &seat, member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     crate::reloading::follow_settings(settings, &config, &server, &ledger, &membership)?;
+    reading.end_as(START);
     let listener = bind("listen", config.listen).await?;
     let group = match &config.group {
         Some(group) => Some((group, bind("group.listen", group.listen).await?)),
@@ -375,7 +357,7 @@ async fn start(
         manifest: membership.manifest.subscribe(),
         preparations: Preparer {
             path: path.clone(),
-            membership,
+            membership: membership.clone(),
             ledger: ledger.clone(),
             inputs: inputs.clone(),
         }
@@ -409,9 +391,10 @@ async fn start(
         tokio::select! {
             _ = stop => {}
             () = upgrade => {}
-            ran = run_until_next_life(&mut driver, &path) => starts_again = ran.map(|()| true)?,
+            ran = driver.run_until(Driver::must_start_again) => starts_again = ran.map(|()| true)?,
         }
-        let successor = successor.or_else(|| starts_again.then(Image::own));
+        let successor =
+            successor.or_else(|| starts_again.then(|| next_life::successor(&membership)));
 
         let successor = successor.map(|it| it.having_heard(driver.heard_stayers));
 

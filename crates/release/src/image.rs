@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use headwater_files::in_force;
 use headwater_format::SecretKey;
 use headwater_threads::blocking;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -36,6 +37,7 @@ pub struct Image {
     may_run_file: bool,
     legacy: Option<(u64, u64)>,
     state: Option<PartingState>,
+    keeps_settings: bool,
 }
 
 /// A child has the same variables, and another id.
@@ -70,13 +72,31 @@ impl Image {
     }
 
     pub(crate) fn of_file(path: PathBuf) -> Self {
-        Self { path, memory: None, heard: None, may_run_file: true, legacy: None, state: None }
+        Self {
+            path,
+            memory: None,
+            heard: None,
+            may_run_file: true,
+            legacy: None,
+            state: None,
+            keeps_settings: false,
+        }
     }
 
-    /// The program that is running, whatever has become of its file.
+    /// The program that is running, with the settings that it has, whatever has become of their files.
     pub fn own() -> Self {
         let memory = File::open("/proc/self/exe").ok().map(Arc::new);
-        Self { memory, ..Self::of_file(std::env::args_os().next().unwrap_or_default().into()) }
+        let path = std::env::args_os().next().unwrap_or_default().into();
+        Self { memory, keeps_settings: true, ..Self::of_file(path) }
+    }
+
+    pub fn keeps_settings(&self) -> bool {
+        self.keeps_settings
+    }
+
+    /// Takes up those that this same program has left, if it has started itself again.
+    pub fn inherit_settings() {
+        PartingState::inherited_settings().inspect(|packed| in_force::unpack(packed));
     }
 
     /// If this process runs a file in a data folder, has `take_over` run the same bytes from
@@ -101,6 +121,7 @@ impl Image {
                 may_run_file: false,
                 legacy: Self::inherited(),
                 state: None,
+                keeps_settings: false,
             }),
             Err(why) => why,
         };
@@ -147,6 +168,12 @@ impl Image {
             (HEARD_VARIABLE, self.heard.map(|it| it.to_string())),
             (INSTALLED_VARIABLE, installed_release()),
         ];
+        let settings = self.keeps_settings.then(|| PartingState::of_settings(in_force::pack()));
+        let settings = settings.transpose().unwrap_or_else(|why| {
+            tracing::warn!("cannot pass its settings on, so it reads their files again: {why}");
+            None
+        });
+        let input = self.state.as_ref().or(settings.as_ref());
         let Err(error) = self.start(|mut command| {
             command.args(std::env::args_os().skip(1));
             for (variable, text) in &left {
@@ -155,8 +182,8 @@ impl Image {
                     None => command.env_remove(variable),
                 };
             }
-            if let Some(state) = self.state.as_ref().and_then(|it| it.0.try_clone().ok()) {
-                command.stdin(state);
+            if let Some(input) = input.and_then(|it| it.0.try_clone().ok()) {
+                command.stdin(input);
             }
             Err::<std::convert::Infallible, _>(command.exec())
         });

@@ -1,7 +1,8 @@
 //! A node's state in memory, which outlasts its program and no crash.
 //!
 //! The next program finds it as its standard input: [`MAGIC`], and then each piece of a checkpoint
-//! after its length. It is sealed only once it is whole.
+//! after its length. It is sealed only once it is whole. A program that starts itself again leaves
+//! its settings in the same way.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -12,6 +13,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 const MAGIC: [u8; 16] = *b"headwater-state\0";
+const SETTINGS_MAGIC: [u8; 16] = *b"headwater-files\0";
 const SEALS: SealFlags = SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
 
 #[derive(Debug, Clone)]
@@ -26,9 +28,20 @@ impl PartingState {
         if spare_memory() / 2 < most_bytes {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
+        Self::sealed(MAGIC, pieces)
+    }
+
+    pub(crate) fn of_settings(packed: Vec<u8>) -> io::Result<Self> {
+        Self::sealed(SETTINGS_MAGIC, std::iter::once(Ok(packed)))
+    }
+
+    fn sealed(
+        magic: [u8; 16],
+        pieces: impl Iterator<Item = io::Result<Vec<u8>>>,
+    ) -> io::Result<Self> {
         let flags = MemfdFlags::ALLOW_SEALING | MemfdFlags::CLOEXEC;
         let mut file = File::from(memfd_create("headwater-state", flags)?);
-        file.write_all(&MAGIC)?;
+        file.write_all(&magic)?;
         for piece in pieces {
             let piece = piece?;
             file.write_all(&(piece.len() as u32).to_le_bytes())?;
@@ -40,7 +53,15 @@ impl PartingState {
 
     /// The pieces that the program before this one has left. Only the first call finds them.
     pub fn inherited() -> Option<Pieces> {
-        let found = Pieces::open(io::stdin().as_fd().try_clone_to_owned().ok()?.into())?;
+        Self::take_input(MAGIC)
+    }
+
+    pub(crate) fn inherited_settings() -> Option<Vec<u8>> {
+        Self::take_input(SETTINGS_MAGIC)?.next()?.ok()
+    }
+
+    fn take_input(magic: [u8; 16]) -> Option<Pieces> {
+        let found = Pieces::open(io::stdin().as_fd().try_clone_to_owned().ok()?.into(), magic)?;
         // Or its memory would stay taken.
         nix::unistd::dup2_stdin(File::open("/dev/null").ok()?).ok()?;
         Some(found)
@@ -66,12 +87,12 @@ pub struct Pieces {
 }
 
 impl Pieces {
-    fn open(mut file: File) -> Option<Self> {
+    fn open(mut file: File, magic: [u8; 16]) -> Option<Self> {
         fcntl_get_seals(&file).ok().filter(|seals| seals.contains(SEALS))?;
         file.rewind().ok()?;
         let bytes_left = file.metadata().ok()?.len();
         let mut this = Self { file: Some(file), bytes_left };
-        this.read(MAGIC.len()).ok().filter(|start| *start == MAGIC)?;
+        this.read(magic.len()).ok().filter(|start| *start == magic)?;
         Some(this)
     }
 
@@ -111,7 +132,7 @@ mod tests {
     fn only_a_state_that_was_written_whole_is_read() {
         let pieces = || [vec![1; 70_000], vec![], vec![2]].into_iter().map(Ok);
         let whole = PartingState::write(0, pieces()).unwrap();
-        let read = Pieces::open(whole.0.try_clone().unwrap()).unwrap();
+        let read = Pieces::open(whole.0.try_clone().unwrap(), MAGIC).unwrap();
         assert!(read.map(Result::unwrap).eq(pieces().map(Result::unwrap)));
 
         let broken_off = pieces().chain([Err(io::ErrorKind::Interrupted.into())]);
@@ -120,6 +141,6 @@ mod tests {
         let mut unsealed = File::from(memfd_create("", MemfdFlags::ALLOW_SEALING).unwrap());
         let mut original = whole.0.try_clone().unwrap();
         original.rewind().and_then(|()| io::copy(&mut original, &mut unsealed)).unwrap();
-        assert!(Pieces::open(unsealed).is_none());
+        assert!(Pieces::open(unsealed, MAGIC).is_none());
     }
 }

@@ -5,6 +5,7 @@ mod command;
 mod disks;
 mod groups;
 mod left_out;
+mod settings;
 
 use anyhow::{Result, ensure};
 use headwater_devnet::{Spec, wait_for};
@@ -46,24 +47,6 @@ async fn close_stale(net: &Net, life: LifeId) -> Result<u64> {
         Ok(head.certificate.number())
     };
     wait_for(None, settled).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_whose_file_has_a_mistake_runs_on_until_that_is_mended() -> Result<()> {
-    let net = Net::funded(spec(3)).await;
-    let (node, file) = (net.member(member(1)), net.folder(member(1)).join("node.toml"));
-    let (pid, sound) = (node.pid(), std::fs::read_to_string(&file)?);
-    net.member(member(LOST)).kill();
-    std::fs::write(&file, format!("mistake = 1\n{sound}"))?;
-    net.sign_stay(&[LOST]).await?;
-    net.land_stay().await?;
-    assert!(wait_for_log(node, "once it could start again").await.contains("mistake"));
-
-    std::fs::write(&file, sound)?;
-    net.wait_for_status(member(1), |it| it.life.is_some()).await;
-    net.send(0, 1, 1).await;
-    assert_eq!(node.pid(), pid);
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
