@@ -5,6 +5,7 @@
 //! has the store. Each step can be repeated, and the last is to log the new life's first certificate.
 
 mod layout;
+mod refunds;
 
 use std::io;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ pub enum StandingClose {
 /// The inputs of pending transfers whose owners a stay has paid out.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct PaidOut {
-    /// The snapshot on which a life was settled had these.
+    /// The snapshot on which a life was settled had these, or the stay has refunded their deposit.
     pub unspent: Vec<EntryId>,
     /// An older state had these, or a pending transfer makes them. Only history can tell.
     pub unless_spent: Vec<EntryId>,
@@ -93,7 +94,8 @@ impl Summary {
         // It may be all that any stayer has of the round that the new life follows from.
         self.chosen
             .take_if(|it| Some(it.number()) > last || mutant("a-stay-drops-the-chosen-round"));
-        let close = std::mem::take(&mut self.staying).close;
+        let Staying { close, paid_out, .. } = std::mem::take(&mut self.staying);
+        self.staying.paid_out.unspent = paid_out.unspent;
         let closes = close == Some(StandingClose::Undated);
         // No later life begins without a signature that the member gave in the next.
         let is_next = self.lives_to(&life).count() == 1 || mutant("carry-a-close-through-lives");
@@ -121,7 +123,10 @@ impl Summary {
 /// False if there is no life to begin. Otherwise the store must be opened again.
 pub(crate) fn begin(log: &mut Log, db: &Database, facts: &Summary) -> io::Result<bool> {
     let Some(life) = facts.life_to_begin() else { return Ok(false) };
-    let last = facts.settled_by(life).ok_or_else(|| crate::damaged("its new life has no stay"))?;
+    let stay = facts.lives_to(life).next();
+    let stay = stay.ok_or_else(|| crate::damaged("its new life has no stay"))?;
+    let last = stay.after.number;
+    refunds::note(log, db, facts, stay)?;
     if !mutant("keep-undone-history") {
         db.cut_history_after(last)?;
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Answer, Certificate, Hash, Manifest, Operation, PublicKey, Rank, Round, Transfer, ViewQuery,
+    Answer, Certificate, EventKind, Hash, HeadEvent, Manifest, Operation, PublicKey, Rank, Round,
+    Transfer, ViewQuery,
 };
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{
@@ -86,6 +87,8 @@ pub struct World {
     pub deaf: BTreeSet<usize>,
     /// From the next round that such a firm runs, only others of its kind hear it. True from then on.
     pub dumb: BTreeMap<usize, bool>,
+    /// It becomes `dumb` at the next round that credits a deposit.
+    pub dumb_at_credit: Option<usize>,
     /// A firm that loses its power as soon as another has the old manifest's last certificate.
     pub stranded: Option<usize>,
     /// All that any member has logged.
@@ -156,6 +159,7 @@ impl World {
             store: STORE,
             deaf,
             dumb: BTreeMap::new(),
+            dumb_at_credit: None,
             rounds: BTreeMap::new(),
             stay_votes: Vec::new(),
             pays_no_pages: false,
@@ -519,7 +523,15 @@ impl World {
                     );
                 }
             }
-            Effect::Executed(_) => _ = self.dumb.entry(owner).and_modify(|it| *it = true),
+            Effect::Executed(round) => {
+                let is_deposit = |it: &HeadEvent| matches!(it.kind, EventKind::Absorbed { .. });
+                let credits = round.inputs.events.iter().any(is_deposit);
+                if self.dumb_at_credit.take_if(|it| *it == owner && credits).is_some()
+                    || self.dumb.contains_key(&owner)
+                {
+                    self.dumb.insert(owner, true);
+                }
+            }
             Effect::Send { links, message } => {
                 if let Message::Stay(vote) = &message {
                     self.stay_votes.push((firm, **vote));

@@ -86,3 +86,66 @@ fn a_firm_that_is_left_out_ends_a_pending_transfer_of_money_that_was_paid_out() 
     let answer = story().expect("the story runs");
     assert!(answer.is_final(), "known issue: a left-out member gives no outcome after pending");
 }
+
+/// Returns the spend of a deposit whose credit the lost firm has run, and signed only for itself.
+fn pending_spend_of_a_deposit(story: &mut Story) -> Verdict<(Transfer, Coin)> {
+    let other = story.coin_of(0);
+    story.world.dumb_at_credit = Some(LOST);
+    let entry = EntryId::of_deposit(story.deposit(&[0], other.asset), 0);
+    story.run_until("the credit", |it| it.world.dumb_at_credit.is_none())?;
+    story.run_blocks(1)?;
+    let spend = story.clients.payment(Coin { entry, ..other }, 1);
+    story.send_once(0, &spend)?;
+    assert_eq!(story.look_up(0, &spend)?, Answer::Pending);
+    let made = Coin { entry: EntryId::of_output(spend.id(), 0), owner: 1, ..other };
+    Ok((spend, made))
+}
+
+fn refund_a_spent_deposit(group_percent: u64, restarts: bool) -> Verdict {
+    let mut story = opened(|it| it.group_percent = group_percent)?;
+    let (spend, made) = pending_spend_of_a_deposit(&mut story)?;
+    let child = story.clients.payment(made, 0);
+    story.send_once(0, &child)?;
+    assert_eq!(story.look_up(0, &child)?, Answer::Pending);
+    story.vanish(LOST);
+    if restarts {
+        story.vanish(0);
+        story.away.remove(&0);
+        story.run_blocks(20)?;
+    }
+    story.stay()?;
+    story.save_again()?;
+    story.run_blocks(20)?;
+    let answers = [story.look_up(0, &spend)?, story.look_up(0, &child)?];
+    let due = [Rejection::OwnerLeft, Rejection::InputNeverMade].map(Answer::Rejected);
+    require!(P4, answers == due, "they are {answers:?}");
+    story.end()
+}
+
+#[test]
+fn the_spend_of_a_deposit_that_the_stay_refunds_is_rejected() {
+    needs("forget-refunded-deposits", || refund_a_spent_deposit(0, false));
+    needs("forget-refunded-deposits", || refund_a_spent_deposit(0, true));
+}
+
+#[test]
+fn a_group_rejects_the_spend_of_a_deposit_that_the_stay_refunds() {
+    needs("forget-refunded-deposits", || refund_a_spent_deposit(100, false));
+    needs("forget-refunded-deposits", || refund_a_spent_deposit(100, true));
+}
+
+#[test]
+fn the_spend_of_a_deposit_is_saved_if_the_lost_firm_shows_its_credit_in_time() -> Verdict {
+    let mut story = opened(|_| {})?;
+    let (spend, _) = pending_spend_of_a_deposit(&mut story)?;
+    story.vanish(LOST);
+    story.order(&STAYERS);
+    story.run_blocks(4)?;
+    story.show_highest(0);
+    story.await_end()?;
+    story.save_again()?;
+    story.run_blocks(20)?;
+    let answer = story.look_up(0, &spend)?;
+    require!(P4, matches!(answer, Answer::Saved { .. }), "it is {answer:?}");
+    Ok(())
+}
