@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::HeaderMap;
-use headwater_book::{Caller, Sender, SeriesId, Task};
+use headwater_book::{Caller, Order, Sender, SeriesId, Task};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::access::{Access, Grant};
 use headwater_http::{Scope, TokenId};
@@ -109,8 +109,8 @@ pub fn alias(token: Caller) -> Hash {
 }
 
 /// The partner may have another order under the same id.
-pub fn digest(task: &Task) -> Hash {
-    hash_of("pending order", &task.order)
+pub fn digest(order: Option<&Order>) -> Hash {
+    hash_of("pending order", &order)
 }
 
 /// Ends when the core does.

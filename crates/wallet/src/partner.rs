@@ -2,6 +2,7 @@
 //! costs only time.
 
 mod hand_over;
+mod pending;
 mod senders;
 mod turn;
 
@@ -28,6 +29,7 @@ use crate::incoming::Part;
 use crate::state::ServiceState;
 use crate::sub_accounts::Change;
 use hand_over::HandOver;
+pub use pending::pending_at;
 use turn::{PATIENCE, Partner, Turn};
 
 const INTERVAL: Duration = Duration::from_millis(250);

@@ -6,7 +6,10 @@ use serde_json::{Value, json};
 
 use super::customers::{ask, customer};
 use super::desk::Desk;
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, init};
+use super::liar::Lie;
+use super::lies::firm_with_liar;
+use super::partners::fixed_url;
 use crate::support::*;
 
 const UNIX_TIME: u64 = 1_800_000_000;
@@ -164,4 +167,51 @@ async fn commands_refuse_the_same_mistakes_and_report_what_an_earlier_run_did() 
         &format!("{deposit} --prepare d.json --valid-blocks {UNIX_TIME}"),
         "number of blocks",
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_order_is_called_a_mistake_while_the_partner_may_have_taken_it() {
+    let (mut firm, liar) = firm_with_liar().await;
+    let (mut strict, (url, target)) = (firm.config.clone(), fixed_url().await);
+    strict["members"].as_array_mut().unwrap().remove(0);
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    firm.pay("early", 1).await;
+    liar.tell(Lie::DropsPayments);
+    assert_eq!(firm.submit("rent", 5).await["status"], "pending");
+    strict["named_payees"] = json!(true);
+    strict["partner"] = json!({ "url": url, "token_file": "../token" });
+    let second = firm.serve("second", &strict, init).await;
+    let refusal = async |order: &Value, code: &str, word: &str| {
+        let is_judged = |it: &Value| {
+            let message = it["error"]["message"].as_str().unwrap_or_default();
+            it["error"]["code"] == "bad_request" || (code == "not_ready" && message.contains(word))
+        };
+        let reply = second.until(Method::POST, "/v1/payments", order, is_judged).await;
+        assert_eq!(reply["error"]["code"], code, "{reply}");
+    };
+    second.status_when(|it| it["role"] == "paying").await;
+    let (mut stray, unused) = (firm.order("rent", 5), firm.order("unused", 5));
+    stray["account"] = json!("till");
+    for order in [&firm.order("rent", 5), &stray, &unused] {
+        refusal(order, "not_ready", "does not answer").await;
+    }
+
+    // Only the questions about pending orders get through, so that it goes on paying.
+    let near = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    target.send_replace(format!("http://{}", near.local_addr().unwrap()));
+    let pass_on = {
+        let (url, token) = (firm.url.lock().unwrap().clone(), firm.token.clone());
+        async move |axum::Json(body): axum::Json<Value>| {
+            let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+            let asking = http.post(format!("{url}/v1/order-tokens")).bearer_auth(token).json(&body);
+            asking.send().await.unwrap().text().await.unwrap()
+        }
+    };
+    let router = axum::Router::new().route("/v1/order-tokens", axum::routing::post(pass_on));
+    tokio::spawn(axum::serve(near, router).into_future());
+    for order in [&firm.order("rent", 5), &firm.order("rent", 6), &stray] {
+        refusal(order, "not_ready", "has this id").await;
+    }
+    refusal(&unused, "bad_request", "").await;
 }

@@ -94,7 +94,9 @@ async fn ask(
         tokens: BTreeMap<String, Vec<Hash>>,
         cancelled: BTreeSet<String>,
     }
-    let orders = BTreeMap::from_iter(tasks.iter().map(|task| (&task.id, callers::digest(task))));
+    let orders = BTreeMap::from_iter(
+        tasks.iter().map(|task| (&task.id, callers::digest(task.order.as_ref()))),
+    );
     let asking = partner.request(Method::POST, callers::PATH).json(&json!({ "orders": orders }));
     let Reply { tokens, cancelled } = partner.send(asking.timeout(PATIENCE)).await?;
     if !cancelled.is_empty() {

@@ -21,6 +21,7 @@ use tokio::time::{Duration, Instant};
 
 use super::forms::{Amount, Date, Height};
 use super::{ServiceState, bad};
+use crate::partner::pending_at;
 use crate::report::PaymentId;
 use crate::{Mistake, Node, Time, callers, explain_refusal};
 
@@ -119,6 +120,17 @@ impl OrderBody {
         let stray = strays.iter().find(|it| it.1);
         stray.map_or(Ok(()), |it| Err(bad(format!("this kind of order takes no such `{}`", it.0))))
     }
+}
+
+/// A mistake's own code would say that the id is unused.
+fn unless_doubted(mistake: Problem, doubt: Option<&str>) -> Problem {
+    let Some(doubt) = doubt else { return mistake };
+    let message = format!(
+        "{doubt}, so it may still be paid: send it again later, or cancel it. This wallet would \
+         refuse it as a mistake: {}",
+        mistake.0.message
+    );
+    Problem::new(ErrorCode::NotReady, message)
 }
 
 impl ServiceState {
@@ -265,8 +277,28 @@ impl ServiceState {
             Ok(Err(doubt @ Refusal::HistoryGone { .. })) => {
                 explain_refusal(&order.id.0, &doubt).into()
             }
+            // The partner's file may have that account.
+            _ if order.account.as_ref().is_some_and(|it| !self.accounts.contains_key(it)) => {
+                let doubts = Box::pin(self.doubts_of_partner(&[(&order.id.0, None)])).await;
+                unless_doubted(why, doubts[0])
+            }
             _ => why,
         }
+    }
+
+    /// For each order, why the partner may yet pay its id. It may have taken that under other rules.
+    async fn doubts_of_partner(
+        &self,
+        orders: &[(&str, Option<&Order>)],
+    ) -> Vec<Option<&'static str>> {
+        let Some(partner) = self.partner() else { return vec![None; orders.len()] };
+        let pending = pending_at(&partner, orders).await;
+        let doubt = |id| match &pending {
+            Ok(pending) if pending.contains(id) => Some("the wallet's partner has this id"),
+            Ok(_) => None,
+            Err(_) => Some("the wallet's partner does not answer, and may have this id"),
+        };
+        orders.iter().map(|it| doubt(it.0)).collect()
     }
 
     fn mistake_in(&self, body: &OrderBody, order: &Order) -> Option<Problem> {
@@ -305,8 +337,18 @@ impl ServiceState {
             return Ok(Vec::new());
         }
         let looks = Vec::from_iter(mistaken.iter().map(|it| it.0.to_look()));
-        let replies = self.settle(grant, &looks, Instant::now()).await?;
-        let judge = |((request, mistake), reply): ((&Request, Problem), Reply)| {
+        let mut replies = self.settle(grant, &looks, Instant::now()).await?;
+        let mut doubts = vec![None; looks.len()];
+        if self.partner().is_some() && replies.contains(&Err(Refusal::NotFound)) {
+            let orders = Vec::from_iter(mistaken.iter().map(|it| (&*it.0.id, it.0.action.order())));
+            doubts = Box::pin(self.doubts_of_partner(&orders)).await;
+            // What the partner no longer has, it has handed over or has ended in the book.
+            if doubts.contains(&None) && !self.read_book(LOOK_PATIENCE).await? {
+                return Err(self.explain_catching_up().into());
+            }
+            replies = self.settle(grant, &looks, Instant::now()).await?;
+        }
+        let judge = |((request, mistake), (reply, doubt)): ((&Request, Problem), (Reply, _))| {
             // Of other ids, a limited token may know only its own accounts'.
             let may_know = |first: Option<&Order>| {
                 grant.may_create(&request.id) || first.is_some_and(|it| grant.covers(&it.from))
@@ -314,14 +356,15 @@ impl ServiceState {
             match reply {
                 Ok(report) => (!may_know(report.order.as_ref())).then_some(mistake),
                 Err(Refusal::Conflict(first)) => (!may_know(Some(&first))).then_some(mistake),
-                Err(Refusal::NotFound) => Some(mistake),
+                Err(Refusal::NotFound) if !may_know(None) => Some(mistake),
+                Err(Refusal::NotFound) => Some(unless_doubted(mistake, doubt)),
                 Err(Refusal::HistoryGone { .. }) if !may_know(None) => Some(mistake),
                 Err(unsure) => {
                     Some(self.explain(grant, &request.id, std::slice::from_ref(request), &unsure))
                 }
             }
         };
-        Ok(mistaken.into_iter().zip(replies).map(judge).collect())
+        Ok(mistaken.into_iter().zip(replies.into_iter().zip(doubts)).map(judge).collect())
     }
 
     fn require_former(&self, grant: &Grant, former: Address, present: Address) -> Result<()> {

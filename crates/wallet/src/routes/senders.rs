@@ -33,15 +33,16 @@ async fn tokens(State(service): Shared, body: Body) -> Result<Json<Value>> {
     }
     let access = service.access.clone();
     let look = move |wallet: &mut Wallet| {
-        let (mut tokens, mut cancelled) = (BTreeMap::new(), Vec::new());
+        let (mut tokens, mut cancelled, mut others) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (id, digest) in orders {
-            match wallet.open_task(IdHash::of(&id)).filter(|it| callers::digest(it) == digest) {
+            match wallet.open_task(IdHash::of(&id)) {
+                Some(task) if callers::digest(task.order.as_ref()) != digest => others.push(id),
                 Some(task) if task.verdict == Some(Unpaid::Cancelled) => cancelled.push(id),
                 Some(task) => _ = tokens.insert(id, callers::vouched_for(&access, &task)),
                 None => {}
             }
         }
-        json!({ "tokens": tokens, "cancelled": cancelled })
+        json!({ "tokens": tokens, "cancelled": cancelled, "others": others })
     };
     Ok(Json(service.inspect(look).await?))
 }
