@@ -56,40 +56,52 @@ pub fn remember(
             BTreeMap::new()
         }
     };
+    // One that is left out also goes by its own text, as another may take its name.
+    all.extend(Vec::from_iter(all.values().map(|it| (it.to_string(), *it))));
     for (name, address) in addresses {
-        // One that has lost its name to another goes by its own text.
-        if let Some(old) = all.insert(name.clone(), *address).filter(|it| it != address) {
-            all.insert(old.to_string(), old);
-        }
+        all.remove(&address.to_string());
+        all.insert(name.clone(), *address);
     }
     doubled::write(&journal.join(FILE), &all)
 }
 
 impl Setup {
     /// A table with a new name gets its address from its key. That must not be the later key of an
-    /// address which the journal has known, as after a change of key and then of name.
+    /// address which the journal has known, as after a change of key and then of name. Nor must a new
+    /// account get the address of one that has been left out, by taking its name.
     pub(crate) async fn require_known_addresses(&self) -> Result<()> {
         if self.unnamed_accounts.is_empty() {
             return Ok(());
         }
-        let known = BTreeSet::from_iter(remembered(&self.journal)?.into_values());
+        let by_name = remembered(&self.journal)?;
+        let known = BTreeSet::from_iter(by_name.values().copied());
         let (listed, (members, _senders)) = (self.listed(), self.members());
         for name in &self.unnamed_accounts {
             let Signer { address: made, key, .. } = &self.signers[name];
-            let may_be_meant = |it: &&Address| {
-                it.owner == made.owner && !listed.contains(it) && !known.contains(made)
-            };
-            for &old in known.iter().filter(may_be_meant) {
+            let of_key = Address::new(made.owner, Some(key.public()));
+            let is_key_of = async |old: Address| {
                 let ask = |it: Node| async move { self.verifier.record(&it.client, old).await };
                 let asked = timeout(BOOK_PATIENCE, members.ask(ask)).await;
                 let record = asked.ok().and_then(Result::ok).with_context(|| {
                     format!(
                         "no member shows whether `accounts.{name}` is {old} with another key: give \
-                         it its `address`, which for a new account is {made}"
+                         it its `address`, which for a new account is {of_key}"
                     )
                 })?;
+                anyhow::Ok(record.record.key == Some(key.public()))
+            };
+            let was_left_out = by_name.contains_key(&made.to_string());
+            ensure!(
+                *made == of_key || !was_left_out || is_key_of(*made).await?,
+                "`accounts.{name}` has the name of {made}, which this journal has had before, but \
+                 not its key: give it its `address`, which for a new account is {of_key}"
+            );
+            let may_be_meant = |it: &&Address| {
+                it.owner == made.owner && !listed.contains(it) && !known.contains(made)
+            };
+            for &old in known.iter().filter(may_be_meant) {
                 ensure!(
-                    record.record.key != Some(key.public()),
+                    !is_key_of(old).await?,
                     "`accounts.{name}` has the key of {old}, which this journal has had under \
                      another name: give it that `address`"
                 );

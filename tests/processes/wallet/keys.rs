@@ -96,6 +96,25 @@ async fn an_account_with_a_new_key_gets_no_other_address_by_a_new_name_or_a_star
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_account_does_not_get_the_address_of_a_dropped_one_with_its_name() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (without, owner) = (firm.config.clone(), firm.account.owner);
+    firm.new_key("shop");
+    firm.config["accounts"]["shop"] = json!({ "key": "../shop.key", "owner": owner });
+    let firm = firm.started().await;
+    firm.restart_with(&without).await;
+    let (new, mut config) = (Address::new(owner, Some(firm.new_key("new"))), without);
+    config["accounts"]["shop"] = json!({ "key": "../new.key", "owner": owner });
+    std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    block_in_place(|| assert_fails(&firm.home, "wallet serve --check", &new.to_string()));
+    config["accounts"]["shop"]["address"] = json!(new);
+    firm.restart_with(&config).await;
+    config["accounts"]["shop"].as_object_mut().unwrap().remove("address");
+    firm.restart_with(&config).await;
+    assert_eq!(firm.status_when(|_| true).await["accounts"]["shop"]["address"], json!(new));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_key_with_a_new_journal_pays_nothing_again_and_loses_no_post() {
     let mut firm = Firm::prepare(FUNDS).await;
     let shop = Shop::of(&mut firm).await;
