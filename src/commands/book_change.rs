@@ -5,44 +5,94 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Client;
-use headwater_format::{Account, Address, Link, Manifest, Rekey, TransferId};
+use headwater_format::{Account, Address, Link, Manifest, Rekey, SecretKey, TransferId};
 use headwater_wallet::engine::{Links, Note, Proven};
 use headwater_wallet::{Verifier, page_of_book};
 use tokio::time::Instant;
 
 use super::client::{LedgerArgs, patiently};
-use super::rekey::new_snapshot;
+use super::rekey::{fresh_body, is_saved, new_snapshot};
 
-/// An account's own book goes with it, as any wallet that lists the account adopts that.
-///
 /// With no `ledger` it sends nothing, and believes records of any age. That suits a change that is
 /// only prepared.
 pub async fn check_book(
+    head: (&Client, &Manifest),
+    change: Rekey,
+    record: Account,
+    means: (Option<&LedgerArgs>, Duration),
+) -> Result<()> {
+    let left = book_left_behind(head, change, record, means).await;
+    match left.context("this run changed nothing, as it cannot read the two books")? {
+        None => Ok(()),
+        Some(old) => bail!("this run changed nothing: {}", explain_left_ids(old)),
+    }
+}
+
+/// For a change that is saved, from the `record` that it has replaced. A wallet can begin to use the
+/// account after the first check, and only now can the old book take no more of its links.
+///
+/// With the `owner`'s key, it takes back a change that has left ids behind.
+pub async fn check_book_again(
+    head @ (client, manifest): (&Client, &Manifest),
+    change @ Rekey { account, .. }: Rekey,
+    (record, owner): (Account, Option<&SecretKey>),
+    (ledger, patience): (&LedgerArgs, Duration),
+) -> Result<()> {
+    let Some((old, _)) = books_of(change, record) else { return Ok(()) };
+    let take_back = format!(
+        "a resend could be paid again. List the account at no new wallet, and take the change back \
+         with `headwater rekey {account} --book {old}`"
+    );
+    let left = book_left_behind(head, change, record, (Some(ledger), patience)).await;
+    let left = left.with_context(|| {
+        format!("the book is changed, but this run cannot read the old one again, so {take_back}")
+    })?;
+    if left.is_none() {
+        return Ok(());
+    }
+    let used =
+        || format!("a wallet has used the account in its old book meanwhile, so {take_back}");
+    let back = Rekey { book: Some(old), ..change };
+    let back =
+        fresh_body(back, manifest.head_id(), record.rekeys + 1).sign([owner.with_context(used)?]);
+    let is_back = is_saved((client, manifest), &back, Instant::now() + patience).await;
+    ensure!(is_back.with_context(used)?, used());
+    bail!("this run took its change of book back: {}", explain_left_ids(old))
+}
+
+fn explain_left_ids(old: Address) -> String {
+    format!(
+        "the account's ids are in the book of {old}, and would stay there, so a resend could be \
+         paid again. First move {old} itself, and start the new wallet with that in its file, but \
+         not yet this account"
+    )
+}
+
+/// The old one and the new. An account's own book goes with it, as any wallet that lists the account
+/// adopts that.
+fn books_of(Rekey { account, book, .. }: Rekey, record: Account) -> Option<(Address, Address)> {
+    record.book.zip(book).filter(|(old, new)| *old != account && old != new)
+}
+
+/// The old book, if it may have ids of the account that the new one lacks.
+async fn book_left_behind(
     (client, manifest): (&Client, &Manifest),
-    Rekey { account, book, .. }: Rekey,
+    change: Rekey,
     record: Account,
     (ledger, patience): (Option<&LedgerArgs>, Duration),
-) -> Result<()> {
-    let books = record.book.zip(book).filter(|(old, new)| *old != account && old != new);
-    let Some((old, new)) = books else { return Ok(()) };
+) -> Result<Option<Address>> {
+    let Some((old, new)) = books_of(change, record) else { return Ok(None) };
     let verifier = Arc::new(Verifier::new(manifest.clone(), None, false));
-    let keeps_ids = async {
-        let present = match ledger {
-            Some(it) => new_snapshot((client, manifest), it, Instant::now() + patience).await?,
-            None => 0,
-        };
-        let books = Books { client, verifier, present, patience };
-        anyhow::Ok(books.never_had(old, account).await? || books.has_adopted(new, old).await?)
+    let present = match ledger {
+        Some(it) => new_snapshot((client, manifest), it, Instant::now() + patience).await?,
+        None => 0,
     };
-    ensure!(
-        keeps_ids.await.context("this run changed nothing, as it cannot read the two books")?,
-        "this run changed nothing: the account's ids are in the book of {old}, and would stay \
-         there, so a resend could be paid again. First move {old} itself, and start the new \
-         wallet with that in its file, but not yet this account"
-    );
-    Ok(())
+    let books = Books { client, verifier, present, patience };
+    let keeps_ids =
+        books.never_had(old, change.account).await? || books.has_adopted(new, old).await?;
+    Ok((!keeps_ids).then_some(old))
 }
 
 struct Books<'a> {

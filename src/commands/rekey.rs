@@ -14,7 +14,7 @@ use headwater_wallet::engine::Proven;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
-use super::book_change::check_book;
+use super::book_change::{check_book, check_book_again};
 use super::client::{
     HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within,
 };
@@ -247,8 +247,9 @@ async fn change_key(
             }
             return prepared.after_rekeys(record.rekeys).hand_over(file, out).map(|()| None);
         }
+        let mut bound = record;
         if let Some(link) = &link {
-            let bound = bind((client, &manifest), (account, link), &args.ledger, deadline).await?;
+            bound = bind((client, &manifest), (account, link), &args.ledger, deadline).await?;
             check_book((client, &manifest), change, bound, (ledger, patience)).await?;
         }
         let transfer = fresh_body(change, head, record.rekeys).sign(owner);
@@ -258,6 +259,8 @@ async fn change_key(
             record.rekeys
         ));
         if is_saved((client, &manifest), &transfer, deadline).await? {
+            let means = (&args.ledger, patience);
+            check_book_again((client, &manifest), change, (bound, owner), means).await?;
             let record = transfer.body.view().record_after(id, &account, record);
             return Ok(Some((manifest, change, record)));
         }
@@ -305,7 +308,7 @@ async fn present_record(
 }
 
 /// A member can replay any old proof. Only the receipt of a body that is new shows the present.
-fn fresh_body(change: Rekey, head: HeadId, rekeys: u32) -> Body {
+pub fn fresh_body(change: Rekey, head: HeadId, rekeys: u32) -> Body {
     let nonce = LEAST_NONCE + rand::random::<u64>() % LEAST_NONCE;
     Body { valid_until: Some(nonce), ..change.into_body(head, rekeys) }
 }
@@ -324,6 +327,7 @@ pub async fn send(
     (ledger, patience): (&LedgerArgs, Duration),
 ) -> Result<Account> {
     let (head, deadline) = ((client, &manifest), Instant::now() + patience);
+    let mut replaced = None;
     if change.book.is_some() {
         let mut record = present_record(head, change.account, ledger, deadline)
             .await
@@ -336,6 +340,7 @@ pub async fn send(
             record = bind(head, (change.account, link), ledger, deadline).await?;
         }
         check_book(head, change, record, (Some(ledger), patience)).await?;
+        replaced = Some(record);
     }
     let is_saved = is_saved(head, transfer, deadline).await?;
     // The file may have been used long ago, so its own receipt does not show the present.
@@ -345,6 +350,9 @@ pub async fn send(
         is_saved && record.rekeys > rekeys && is_done(change, record),
         "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
     );
+    if let Some(replaced) = replaced {
+        check_book_again(head, change, (replaced, None), (ledger, patience)).await?;
+    }
     Ok(record)
 }
 

@@ -21,7 +21,10 @@ async fn pay_invoice(wallet: &Service) -> Value {
 
 /// The first wallet gets the account, and an order, just before the member gets the command's first
 /// transfer that `is_held`. Then the second wallet gets both. Returns how the command ended.
-async fn race(is_offline: bool, is_held: fn(&Body, Address) -> bool) -> Result<Value, String> {
+async fn race(
+    (is_offline, is_bound): (bool, bool),
+    is_held: fn(&Body, Address) -> bool,
+) -> Result<Value, String> {
     let firm = Firm::start(FUNDS).await;
     let (folder, desk) = (firm.folder.path(), Desk::new(&firm.net, firm.folder.path()));
     let (till, shop) = (desk.account("till", 1000).await, desk.account("shop", 1000).await);
@@ -30,6 +33,9 @@ async fn race(is_offline: bool, is_held: fn(&Body, Address) -> bool) -> Result<V
     let second = firm.serve("second", &config, |home| _ = run(home, "wallet init --first")).await;
     for wallet in [&*firm, &second] {
         assert_eq!(wallet.pay("stock", 1).await["status"], "saved");
+    }
+    if is_bound {
+        desk.run(&format!("rekey {till} --book {} --key till.key", firm.account)).unwrap();
     }
     let add_till = async |wallet: &Service, mut config: Value| {
         config["accounts"]["till"] = json!({ "key": "../till.key" });
@@ -70,6 +76,12 @@ async fn race(is_offline: bool, is_held: fn(&Body, Address) -> bool) -> Result<V
     is_open.send_replace(true);
     let moved = moving.await.unwrap();
 
+    if is_bound && is_offline {
+        // `send` has no key with which to take the change back.
+        let advice = format!("rekey {till} --book {}", firm.account);
+        assert!(moved.as_ref().is_err_and(|it| it.contains(&advice)), "{moved:?}");
+        desk.run(&format!("{advice} --key till.key")).unwrap();
+    }
     add_till(&second, config).await;
     let second = pay_invoice(&second).await;
     assert_eq!(desk.paid().await, 252, "{first}\n{second}\n{moved:?}");
@@ -87,7 +99,7 @@ fn changes(body: &Body, account: Address) -> bool {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_of_book_notices_a_wallet_that_binds_the_account_first() {
     for is_offline in [false, true] {
-        let refusal = race(is_offline, names).await.unwrap_err();
+        let refusal = race((is_offline, false), names).await.unwrap_err();
         assert!(refusal.contains("would stay there"), "{refusal}");
     }
 }
@@ -95,7 +107,14 @@ async fn a_change_of_book_notices_a_wallet_that_binds_the_account_first() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_wallet_binds_an_account_between_the_check_of_its_book_and_the_change() {
     for is_offline in [false, true] {
-        race(is_offline, changes).await.unwrap();
+        race((is_offline, false), changes).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unused_account_goes_back_to_its_book_if_a_wallet_pays_from_it_during_the_change() {
+    for is_offline in [false, true] {
+        race((is_offline, true), changes).await.unwrap_err();
     }
 }
 
