@@ -7,6 +7,7 @@ mod post;
 mod postings;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -19,10 +20,11 @@ use headwater_files::read_secret;
 use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
 use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
+use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode};
 use sha2::Sha256;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, warn};
 
 use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
@@ -39,6 +41,10 @@ const LEAST_SECRET_BYTES: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const MAX_REPLY_BYTES: usize = 1 << 20;
+/// A reply's body is read only to keep its connection. After one that takes longer than this, none is
+/// waited for until the pause is over.
+const BODY_PATIENCE: Duration = Duration::from_secs(1);
+const BODY_PAUSE: Duration = Duration::from_secs(600);
 const FEED_WAIT: Duration = Duration::from_secs(5);
 /// Between savings of the cursors, and between looks at whether this wallet is the one that pays.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -51,6 +57,7 @@ pub struct Webhook {
     pub has_sub_accounts: bool,
     pub lens: Lens,
     has_batches: bool,
+    reads_bodies_from: Arc<Mutex<Instant>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -229,6 +236,7 @@ impl Webhook {
             has_sub_accounts,
             lens,
             has_batches,
+            reads_bodies_from: Arc::new(Instant::now().into()),
         })
     }
 
@@ -260,12 +268,15 @@ impl Webhook {
         );
         // The URL may hold a secret, and errors are logged.
         let request = &request.body(body).build().map_err(reqwest::Error::without_url)?;
-        let send = |to: std::sync::Arc<headwater_http::Endpoint>| async move {
+        let send = |to: Arc<headwater_http::Endpoint>| async move {
             let request = request.try_clone().expect("its body is in memory");
             let reply = to.http().execute(request).await.map_err(reqwest::Error::without_url)?;
             let status = reply.status();
-            // A connection is used again only once its reply has been read.
-            let _ = read_reply(reply, MAX_REPLY_BYTES).await;
+            if Instant::now() >= *self.reads_bodies_from.lock()
+                && timeout(BODY_PATIENCE, read_reply(reply, MAX_REPLY_BYTES)).await.is_err()
+            {
+                *self.reads_bodies_from.lock() = Instant::now() + BODY_PAUSE;
+            }
             reqwest::Result::Ok(status)
         };
         let status =
@@ -304,5 +315,34 @@ mod tests {
                 .into_bytes()
         });
         assert_eq!([broken, windows], [whole; 2]);
+    }
+
+    #[tokio::test]
+    async fn replies_whose_bodies_never_end_are_waited_for_only_once() {
+        let (folder, (seen, mut bodies)) =
+            (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
+        let reply = async move || {
+            let (body, chunks) = tokio::sync::oneshot::channel::<Vec<u8>>();
+            seen.send(body).unwrap();
+            axum::body::Body::from_stream(futures_util::stream::once(chunks))
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        let router = axum::Router::new().route("/", axum::routing::post(reply));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let file = folder.path().join("secret");
+        replace(&file, BASE64_STANDARD.encode([7; 32]), Readers::OwnerOnly).unwrap();
+        let webhook = Webhook::new(&url.as_str().into(), &file, None, (false, Lens::ALL, false));
+        let (webhook, delivered) =
+            (webhook.unwrap(), Delivered::read(folder.path(), &mut Vec::new()).unwrap());
+        let posting = async {
+            for _ in 0..100 {
+                let post = Post { id: "a".into(), body: Vec::new(), count: 1 };
+                webhook.post(post, &delivered).await.unwrap();
+            }
+        };
+        // With even a second's wait for each, they could not all be posted.
+        tokio::time::timeout(Duration::from_secs(90), posting).await.expect("the posts go on");
+        assert!(bodies.recv().await.is_some());
     }
 }

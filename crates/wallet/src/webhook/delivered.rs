@@ -27,7 +27,7 @@ const SUB_ACCOUNTS: &str = "/sub-accounts";
 type Stream = (Address, Part);
 
 /// See [`Incoming::sort`]. Each has a place of its own, so one that is asked for later begins at
-/// its first item. A journal of 0.8.0 has only the coin's, which stands for all that it is first used with.
+/// its first item. A journal of 0.8.0 has only the coin's, and does not say what else was posted.
 type Sort = (bool, bool);
 const COIN: Sort = (false, false);
 const SORTS: [Sort; 4] = [(true, true), (true, false), (false, true), COIN];
@@ -106,7 +106,7 @@ impl Delivered {
 
     fn place_of(&self, stream: Stream, sort: Sort) -> Option<Cursor> {
         let all = self.all();
-        let text = all.get(&key_of(stream, sort)).or_else(|| all.get(&key(stream)))?;
+        let text = all.get(&key_of(stream, sort))?;
         // Release 0.6.0 kept what its node gave it.
         HeadMark::take_off_cursor(text).1.parse().ok()
     }
@@ -219,7 +219,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a webhook widened at the upgrade skips assets")]
     fn a_webhook_that_gets_all_assets_at_the_upgrade_posts_those_that_it_had_passed() {
         let journal = tempfile::tempdir().unwrap();
         let address = Address::owner_only(SecretKey::generate().public());
@@ -230,10 +229,7 @@ mod tests {
         let [coin, assets] =
             [COIN, (true, false)].map(|sort| delivered.place_of((address, Part::Own), sort));
         assert_eq!(coin, Some(Cursor::start_of(90)));
-        assert!(
-            assets.unwrap_or_default() == Cursor::default(),
-            "known issue: a webhook widened at the upgrade skips assets"
-        );
+        assert_eq!(assets.unwrap_or_default(), Cursor::default());
     }
 
     #[test]
