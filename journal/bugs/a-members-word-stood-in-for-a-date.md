@@ -10,6 +10,6 @@
 
 **Not chosen.** Believing the firm's own member would not do, as its history may be shorter than another's.
 
-**Cost.** If a book's first links are truly gone, the same command gives it a second date, and older ids then read `stopped`. Plain `wallet init` does not.
+**Cost.** If a book's first links are truly gone, the same command gives it a second date. [That has since become harmless](a-book-got-a-second-date.md).
 
 **Test.** `init_dates_a_book_whose_first_links_a_member_calls_gone`.

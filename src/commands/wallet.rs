@@ -60,6 +60,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         // A setup of its own, as its connections end with this runtime.
         super::block_on(Setup::load(&args.config)?.init(Past::Nowhere))?;
     }
+    if let Action::Init { after_head: Some(head), .. } = args.action {
+        Setup::note_ended_head(&args.config, head)?;
+    }
     let setup = Setup::load(&args.config)?;
     let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));

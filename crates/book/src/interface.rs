@@ -70,11 +70,27 @@ pub struct Scope {
     pub account: Address,
 }
 
+const DATED: &[u8; 24] = b"headwater: a head ended ";
+
 impl Scope {
     /// Stands for all the ids of a head that has paid the firm out on the header with this hash. No
     /// head has that id, so nobody can read them, and a book that adopts it pays only later orders.
     pub fn of_ended_head(last: Hash, owner: PublicKey) -> Self {
         Self { head: HeadId(last.0), account: Address::carrier(owner) }
+    }
+
+    /// The same, for a head that could end no id whose date is after `over_ms`. Its adoption casts
+    /// doubt only up to then, so a book can get it at any time, and more than once.
+    pub fn of_head_ended_by(over_ms: u64, owner: PublicKey) -> Self {
+        let mut name = [0; 32];
+        name[..DATED.len()].copy_from_slice(DATED);
+        name[DATED.len()..].copy_from_slice(&over_ms.to_le_bytes());
+        Self::of_ended_head(Hash(name), owner)
+    }
+
+    /// That of [`Self::of_head_ended_by`].
+    pub(crate) fn over_ms(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.head.0.strip_prefix(DATED)?.try_into().ok()?))
     }
 
     pub fn is_of_ended_head(&self, own_head: HeadId) -> bool {

@@ -164,6 +164,16 @@ impl Setup {
         Self::resolve(file, settings).with_context(|| path.display().to_string())
     }
 
+    /// It needs nothing else of the file to be right.
+    pub(crate) fn journal_in(path: &Path) -> Result<PathBuf> {
+        #[derive(Deserialize)]
+        struct Named {
+            journal: PathBuf,
+        }
+        let Named { journal } = read_toml(path)?;
+        Ok(path.parent().unwrap_or(Path::new(".")).join(journal))
+    }
+
     fn resolve(file: File, settings: Settings) -> Result<Self> {
         let folder = settings.path().parent().unwrap_or(Path::new("."));
         let manifest = read_manifest(&folder.join(&file.manifest)).context("`manifest`")?;
@@ -331,10 +341,6 @@ impl Remotes {
                 within(ca_file).as_deref(),
             );
             nodes.extend(more.context("`members`")?);
-        }
-        // Another node can answer at once, and one that waited could be held up by a liar.
-        if nodes.len() > 1 {
-            nodes.iter_mut().for_each(|it| it.client = it.client.failing_at_rate_limits());
         }
         let partner = file.partner.as_ref().map(|Endpoint { url, token_file, ca_file }| {
             let partner =

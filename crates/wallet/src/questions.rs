@@ -4,6 +4,7 @@ mod ahead;
 mod listings;
 mod patience;
 mod present;
+mod stand_ins;
 mod turns;
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use headwater_format::{Entry, EntryId, HeadId};
 use headwater_http::retry::Retry;
 use headwater_inquiry::listings::{Begun, Budget};
 use headwater_inquiry::{self as inquiry, Lack};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 use tracing::error;
@@ -33,6 +34,7 @@ use crate::link::LinkState;
 use crate::verifier::{Contact, Lie, Verifier};
 use ahead::Ahead;
 use listings::Groups;
+use stand_ins::StandIns;
 use turns::Turns;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -50,6 +52,7 @@ pub struct Members {
     pub(crate) caught: watch::Sender<Option<Caught>>,
     pub link: watch::Receiver<LinkState>,
     pub(crate) pages: Arc<PagesListed>,
+    stand_ins: Arc<StandIns>,
     /// Only the copy that asks for listings has these.
     turns: Option<Arc<Turns>>,
 }
@@ -68,8 +71,8 @@ impl Members {
         link: watch::Receiver<LinkState>,
     ) -> Self {
         verifier.note_own(&remotes.borrow().nodes);
-        let (head, caught) = (verifier.head(), Default::default());
-        Self { remotes, head, verifier, caught, link, pages: Arc::default(), turns: None }
+        let (head, (caught, pages, stand_ins)) = (verifier.head(), Default::default());
+        Self { remotes, head, verifier, caught, link, pages, stand_ins, turns: None }
     }
 
     /// Each node of a group counts.
@@ -123,7 +126,11 @@ impl inquiry::Members for Members {
     }
 
     fn member(&self, index: usize) -> Contact {
-        Contact::new(&self.verifier, self.node(index))
+        let mut node = self.node(index);
+        if self.stand_ins.has_one_for(index, Members::count(self)) {
+            node.client = node.client.failing_at_rate_limits();
+        }
+        Contact::new(&self.verifier, node)
     }
 
     fn turn(&self) -> usize {
@@ -151,7 +158,7 @@ impl inquiry::Members for Members {
             index == turn && (it.turn != turn || (in_use.is_some() && it.member != in_use))
         };
         tokio::select! {
-            answer = asking => answer,
+            answer = asking => answer.inspect_err(|_| self.stand_ins.note_failure(index)),
             _ = link.wait_for(is_left) => Err(anyhow!("it has stopped answering")),
         }
     }
@@ -166,7 +173,11 @@ impl inquiry::Members for Members {
             Some(turns) => turns.for_second_opinion(index).await,
             None => None,
         };
-        self.status_of(index).await.ok()?;
+        let (client, in_head) = (self.client(index).failing_at_rate_limits(), OnceCell::new());
+        let ask = || async {
+            in_head.get_or_try_init(|| self.status_at(&client)).await?;
+            ask().await
+        };
         patience::while_it_moves(ask, progress).await
     }
 

@@ -113,7 +113,12 @@ async fn history_that_is_gone_stops_only_old_orders_and_only_at_an_outdated_jour
 
     firm.process.pause();
     lose_history(&firm.net).await;
-    firm.crash_and(lose_journal).await;
+    firm.crash_and(|at| {
+        std::fs::remove_dir_all(at.join("journal")).unwrap();
+        assert_fails(at, "wallet init", "first links are gone");
+        run(at, "wallet init --first");
+    })
+    .await;
     let until = firm.status_when(|it| it["role"] == "paying").await["history_gone_until"].clone();
     for (id, created_at) in [("paid", Some(long_ago)), ("next", None), ("new", None)] {
         let refused = order(id, created_at).await;

@@ -60,6 +60,8 @@ pub enum Lie {
     /// Each entry that it lists has the largest amount.
     Inflates,
     HidesOffers,
+    /// No lie: it refuses every other request for a path as over the token's rate.
+    LimitsRate,
     /// As a group's node that has lost its mates: it says so, and passes no transfer on.
     IsCutOff,
     /// Its feeds start from the head's start, whatever is asked.
@@ -97,6 +99,8 @@ pub struct Liar {
     /// Has a handle for each request that it is passing on.
     requests: Arc<Mutex<Arc<()>>>,
     rounds_given: Arc<Mutex<u64>>,
+    /// The paths whose last request was over the rate.
+    limited: Arc<Mutex<std::collections::HashSet<String>>>,
 }
 
 impl Liar {
@@ -118,6 +122,7 @@ impl Liar {
             paths: Arc::default(),
             requests: Arc::default(),
             rounds_given: Arc::default(),
+            limited: Arc::default(),
         };
         let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
             upgrade.on_upgrade(async move |socket| _ = liar.converse(socket).await)
@@ -216,6 +221,13 @@ impl Liar {
         (method, uri, headers): (Method, Uri, HeaderMap),
         body: Bytes,
     ) -> (StatusCode, Vec<u8>) {
+        if let (Lie::LimitsRate, mut limited) = (liar.lie(), liar.limited.lock().unwrap())
+            && !limited.remove(uri.path())
+        {
+            limited.insert(uri.path().into());
+            let error = json!({ "error": { "code": "rate_limited", "message": "too fast" } });
+            return (StatusCode::TOO_MANY_REQUESTS, error.to_string().into());
+        }
         let is_look_up = uri.path().rsplit_once('/').is_some_and(|it| it.0 == "/v1/transfers");
         if let (Lie::Answers(answer), "/v1/transfers", _) | (Lie::FindsAny(answer), _, true) =
             (liar.lie(), uri.path(), is_look_up)

@@ -184,7 +184,7 @@ async fn an_init_that_has_not_dated_the_book_leaves_no_journal_that_starts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn init_dates_a_book_whose_first_links_a_member_calls_gone() {
-    let (firm, mut config, _) = firm_of_two_heads().await;
+    let ((firm, mut config, _), before) = (firm_of_two_heads().await, Time::now());
     firm.close(0).await;
     let key = firm.folder.path().join("desk.key");
     let payer = format!("--from {} --key {}", firm.account, key.display());
@@ -194,14 +194,22 @@ async fn init_dates_a_book_whose_first_links_a_member_calls_gone() {
     let liar = Liar::before(client).await;
     liar.tell(Lie::Pruned(first_kept));
     (config["members"][0]["url"], config["members"][0]["own"]) = (json!(liar.url), json!(false));
-    let home = firm.home_with("next", &config);
-    tokio::task::block_in_place(|| run_past_stalls(&home, &firm.init_after())).unwrap();
-    let refusal = pay_by_hand(&firm, (firm.account, "desk.key"), "").unwrap_err();
-    assert!(refusal.contains("--created-at"), "{refusal}");
+    let mut rekeyed = config.clone();
+    firm.new_key("new");
+    rekeyed["accounts"]["desk"] = json!({ "key": "../new.key", "address": firm.account });
+    let (home, rekeyed) = (firm.home_with("next", &config), firm.home_with("rekeyed", &rekeyed));
+    tokio::task::block_in_place(|| {
+        assert_init_fails(&home, "wallet init", "add --after-head");
+        assert_init_fails(&rekeyed, &firm.init_after(), "has had another key");
+        run_past_stalls(&home, &firm.init_after()).unwrap()
+    });
+    for date in [String::new(), format!("--created-at {before}")] {
+        let refusal = pay_by_hand(&firm, (firm.account, "desk.key"), &date).unwrap_err();
+        assert!(refusal.contains("--created-at"), "{refusal}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a book whose first links are gone gets a second date")]
 async fn the_same_init_for_a_lost_journal_gives_the_book_no_second_date() {
     let (firm, mut config, _) = firm_of_two_heads().await;
     firm.close(0).await;
@@ -223,10 +231,13 @@ async fn the_same_init_for_a_lost_journal_gives_the_book_no_second_date() {
     };
     let again = firm.serve("again", &config, init).await;
     let kept = send_dated(&again, "kept", made).await;
-    assert!(
-        kept["status"] == "saved",
-        "known issue: a book whose first links are gone gets a second date: {kept}"
-    );
+    assert_eq!(kept["status"], "saved", "{kept}");
+    again.process.stop().await.unwrap();
+    let init = |home: &std::path::Path| {
+        tokio::task::block_in_place(|| run_past_stalls(home, "wallet init")).unwrap();
+    };
+    let later = firm.serve("later", &config, init).await;
+    assert_eq!(send_dated(&later, "kept", made).await["status"], "saved");
 }
 
 #[tokio::test]
@@ -242,6 +253,20 @@ async fn a_book_that_a_command_has_begun_does_not_excuse_the_service_from_naming
     std::fs::create_dir(&home).unwrap();
     std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
     assert_init_fails(&home, "wallet init", "add --after-head");
+
+    let service = firm.serve("service", &config, init).await;
+    service.status_when(|it| it["role"] == "paying").await;
+    run_past_stalls(&home, "wallet init").unwrap();
+}
+
+#[tokio::test]
+async fn an_init_that_lacks_a_key_leaves_no_folder_that_passes_for_a_first_start() {
+    let (firm, mut config, _) = firm_of_two_heads().await;
+    config["accounts"]["desk"]["key"] = json!("../late.key");
+    let home = firm.home_with("next", &config);
+    assert_init_fails(&home, &firm.init_after(), "late.key");
+    firm.new_key("late");
+    assert_init_fails(&home, "wallet init --first", "follows an earlier head");
 }
 
 #[tokio::test]

@@ -95,8 +95,8 @@ impl Setup {
         let Ok(start) = self.book_start_soon().await else { return Ok(Err(NO_MEMBER.into())) };
         let signers = self.signers.values().cloned().collect();
         let (_journal, mut contents) = Journal::open(&self.journal, self.head, &self.listed())?;
-        if !start.is_some_and(|it| ended.has_dated(&it)) {
-            contents.cache.list_ended_head(ended.scope, ended.over_ms)?;
+        if let Some(scope) = ended.scope_for(&start) {
+            contents.cache.list_ended_head(scope, ended.over_ms)?;
         }
         let config = Config {
             role: Role::Service,

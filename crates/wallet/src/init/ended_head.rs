@@ -4,6 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use headwater_book::Scope;
 use headwater_files::fingerprint;
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{HeadId, PublicKey};
 
 use super::BookStart;
@@ -12,21 +13,27 @@ use crate::Setup;
 #[derive(Clone, Copy)]
 pub(super) struct EndedHead {
     id: HeadId,
-    /// What the book is to adopt.
-    pub scope: Scope,
+    /// Its adoption puts every earlier order in doubt.
+    scope: Scope,
+    /// Its adoption does so only for those from before the payout was final. None if the main ledger
+    /// does not show when that was.
+    dated_scope: Option<Scope>,
     /// From this time on, it can neither pay nor fail an id.
     pub over_ms: u64,
 }
 
 impl EndedHead {
-    /// A second date would put in doubt every id that the book has ended since its first.
-    pub fn has_dated(&self, book: &BookStart) -> bool {
+    /// What the book is to adopt, if anything. One that has begun may have a date in links that this
+    /// run has not read, and the ids that it has ended since must not come into doubt.
+    pub fn scope_for(&self, book: &BookStart) -> Option<Scope> {
         match book {
-            BookStart::After { heads, ended } => {
-                heads.contains(&self.id) || ended.contains(&self.scope.head)
+            BookStart::Empty => Some(self.scope),
+            BookStart::After { heads, ended }
+                if heads.contains(&self.id) || ended.contains(&self.scope.head) =>
+            {
+                None
             }
-            // A command may have made those links, and another member may still have them.
-            BookStart::Gone => false,
+            _ => self.dated_scope.or(Some(self.scope)),
         }
     }
 }
@@ -41,8 +48,11 @@ impl Setup {
         let first = ledger.head(head).await?.map(|it| it.manifest.first().clone());
         let first = first.filter(|it| it.head_id() == head);
         let first = first.with_context(|| format!("the main ledger has no head {name}"))?;
-        let (last, time_ms) = match self.verifier.settlement_of(head).await? {
-            Some(settled) => (settled.header, settled.time_ms.unwrap_or(0)),
+        let (last, time_ms, height) = match self.verifier.settlement_of(head).await? {
+            Some(settled) => {
+                let height = ledger.newest_life(head).await?.and_then(|it| it.settled_height);
+                (settled.header, settled.time_ms.unwrap_or(0), height)
+            }
             None => {
                 let old_owners = old_owner.map_or(owners.clone(), |it| vec![it]);
                 let stop = ledger.reached(&first, &old_owners).await?.and_then(|it| it.stop);
@@ -53,15 +63,25 @@ impl Setup {
                          out, and it has a new funds key, give the old one with --old-owner"
                     )
                 })?;
-                (ended.last, ended.time_ms)
+                (ended.last, ended.time_ms, Some(ended.height))
             }
         };
         // The old wallet fails orders up to the last block in which the payout was not final.
-        let tip = ledger.blocks(ledger.info().await?.height).await?;
-        let tip_ms = tip.first().context("the main ledger has rolled back: run it again")?.time_ms;
-        let over_ms = time_ms.max(last.highest_time_ms()).max(tip_ms);
-        let scope = Scope::of_ended_head(last.hash(), owners[0]);
-        Ok(EndedHead { id: head, scope, over_ms })
+        let time_of = async |height| {
+            let block = ledger.blocks(height).await?.first().map(|it| it.time_ms);
+            block.context("the main ledger has rolled back: run it again")
+        };
+        let (tip, ended_ms) = (ledger.info().await?.height, time_ms.max(last.highest_time_ms()));
+        let final_ms = match height.filter(|_| time_ms > 0) {
+            Some(height) => Some(time_of(height + FINALITY_BLOCKS).await?),
+            None => None,
+        };
+        Ok(EndedHead {
+            id: head,
+            scope: Scope::of_ended_head(last.hash(), owners[0]),
+            dated_scope: final_ms.map(|it| Scope::of_head_ended_by(ended_ms.max(it), owners[0])),
+            over_ms: ended_ms.max(time_of(tip).await?),
+        })
     }
 
     /// The key in an address spends again in a new head, even if the old head had replaced it.

@@ -206,6 +206,9 @@ impl<R: Rows> Reader<R> {
 
     pub(super) fn note_adoption(&mut self, source: Source, adoption: Adoption) {
         let Adoption { by, link, snapshot, time_ms, note } = adoption;
+        let over_ms = source.scope().and_then(|it| it.over_ms());
+        let over_ms = over_ms.filter(|_| !mutant("wallet-dates-a-head-by-its-adoption"));
+        let time_ms = time_ms.min(over_ms.unwrap_or(u64::MAX));
         // Without this link the book would pay the old head's ids, so it counts for every journal.
         let is_founding = matches!(source, Source::Book(of) if of.is_of_ended_head(by.head))
             && Some(Source::Book(by)) == self.book()

@@ -267,3 +267,25 @@ fn no_journal_of_a_new_head_pays_an_id_of_the_old_one() {
     (0..20).for_each(|seed| story(seed).unwrap());
     assert_breaks("wallet-disowns-its-date", Promise::W1, story);
 }
+
+#[test]
+fn a_late_date_that_names_its_heads_end_puts_only_older_orders_in_doubt() {
+    let story = |seed| {
+        let mut world = with_two_owners(seed)?;
+        world.signers.truncate(1);
+        world.serve_with(0, &[0])?;
+        let over_ms = world.wall_ms();
+        world.run_us(2 * SECOND_US)?;
+        let ended = Scope::of_head_ended_by(over_ms, key("owner", 0).public());
+        world.wallets[0].engine = None;
+        let mut cache = Cache::open(world.wallets[0].disk.clone()).unwrap();
+        cache.list_ended_head(ended, over_ms).unwrap();
+        world.riddles.push((Default::default(), u64::MAX));
+        world.serve_with(0, &[0])?;
+        world.serve_with(1, &[0])?;
+        Verdict::Ok([0, 1].map(|it| world.engine(it).summary().gone_until_ms == Some(over_ms)))
+    };
+    (0..20).for_each(|seed| assert_eq!(story(seed).unwrap(), [true; 2]));
+    let without = with_mutant("wallet-dates-a-head-by-its-adoption", || story(0).unwrap());
+    assert_eq!(without.unwrap(), [false; 2]);
+}
