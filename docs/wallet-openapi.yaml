@@ -366,8 +366,8 @@ paths:
                 orders: { type: object, maxProperties: 500, additionalProperties: { type: string }, description: Each id with the hash of its order. }
       responses:
         "200":
-          description: For each of those orders, an alias of each good token, or else its id under `cancelled`
-          content: { application/json: { schema: { type: object, required: [tokens, cancelled], properties: { tokens: { type: object, additionalProperties: { type: array } }, cancelled: { type: array } } } } }
+          description: For each of those orders, an alias of each good token, or else its id under `cancelled`. `others` has the ids that are pending with another order.
+          content: { application/json: { schema: { type: object, required: [tokens, cancelled], properties: { tokens: { type: object, additionalProperties: { type: array } }, cancelled: { type: array }, others: { type: array } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
@@ -375,7 +375,7 @@ paths:
       summary: Get the wallet's status and accounts
       x-scope: read
       parameters:
-        - { name: balances, in: query, description: "If false, no member is asked for them, so they may be old.", schema: { type: boolean, default: true } }
+        - { name: balances, in: query, description: "If false, no member is asked for them, so they may be old or null.", schema: { type: boolean, default: true } }
       responses:
         "200":
           description: The status
@@ -799,11 +799,11 @@ components:
       properties:
         address: { $ref: "#/components/schemas/Address" }
         head_address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
-        available: { $ref: "#/components/schemas/Amount", description: "Its balance, less what pending orders take. Its sub-accounts are not counted." }
+        available: { $ref: "#/components/schemas/Balance", description: "Its balance, less what pending orders take. Its sub-accounts are not counted. Null if the wallet does not know it, and no member answers." }
         assets: { type: [array, "null"], items: { $ref: "#/components/schemas/Sum" }, description: "Its saved balance in each other asset. Null if no member answers, or with `balances=false`." }
         key: { type: [string, "null"], description: The account key that the head has for it. }
         sub_accounts: { $ref: "#/components/schemas/Count", description: How many are open. }
-        free_entries: { $ref: "#/components/schemas/Count" }
+        free_entries: { type: [integer, "null"], minimum: 0, description: Null if `available` is. }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
         feed_lag_ms: { type: [integer, "null"], description: "The age of the last payment that its slowest reader was given, or 0 if that has caught up. Null with no reader in the last 150 s." }

@@ -152,7 +152,7 @@ class WalletCallers:
         """Leaves no change, unless another caller gets in between."""
         service = self.rng.choice(self.services)
         accounts = (await service.get("/v1/status", 1)).get("accounts")
-        if accounts and (available := int(accounts[account]["available"])):
+        if accounts and (available := int(accounts[account]["available"] or 0)):
             order = self._order(available, account)
             if (await self._call("pay", order, service=service)).get("final"):
                 self._finished.append(order)

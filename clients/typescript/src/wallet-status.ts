@@ -13,12 +13,12 @@ const AccountStatus = z.object({
   address: Text,
   /** The one to give to payers. */
   head_address: Text,
-  /** Of the coin. `assets` has the others. */
-  available: Amount,
+  /** Of the coin. `assets` has the others. Null if no member answers. */
+  available: Amount.nullable(),
   assets: z.array(Sum).nullish(),
   key: Text.nullish(),
   sub_accounts: Count.optional(),
-  free_entries: Count,
+  free_entries: Count.nullable(),
   queued: Count,
   journal: Text,
   feed_lag_ms: Count.nullish(),

@@ -2,7 +2,7 @@
 
 mod calls;
 #[cfg(test)]
-mod crowding;
+pub mod crowding;
 mod inbox;
 mod waiting;
 mod writers;

@@ -5,13 +5,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_book::{Action, Kind, Order, Request, Standing};
+use headwater_book::{Action, Kind, Order, Request, Standing, Task};
 use headwater_client::api::{MAX_LIMIT, OffersQuery};
 use headwater_format::{Address, Offered};
 use headwater_http::Pages;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::debug;
 
+use crate::core::Wallet;
 use crate::state::ServiceState;
 use crate::{Node, Time};
 
@@ -34,7 +35,7 @@ async fn take_back_in_each_block(service: &ServiceState) -> Option<()> {
     let (mut done_at, mut passes) = (None, 0);
     loop {
         sleep(INTERVAL).await;
-        let look = |it: &mut crate::core::Wallet| {
+        let look = |it: &mut Wallet| {
             (it.standing() == Standing::Current && !it.is_settled()).then(|| it.height())
         };
         let Some(height) = service.core.inspect(look).await?.filter(|it| Some(*it) != done_at)
@@ -83,7 +84,9 @@ async fn take_back(
             .offers
             .iter()
             .filter(|it| account.covers(&it.maker) && !ending.contains(&it.entry));
-        let requests = own.filter_map(|it| request(it.offered(), height)).collect();
+        let own = Vec::from_iter(own.map(|it| it.offered()));
+        let requests =
+            core.inspect(move |it| requests(it, own, height)).await.context("stopping")?;
         let deadline = Instant::now() + PATIENCE;
         for ticket in core.request(requests).await.context("stopping")? {
             if let Some(decided) = ticket.decided {
@@ -99,9 +102,29 @@ async fn take_back(
 }
 
 /// The id has the height, so that a liar's false terms do not use it up for good.
-fn request(offered: Offered, height: u64) -> Option<Request> {
-    let order = Order::ending(offered, Kind::Retract, None, Vec::new()).ok()?;
-    let id = (order.first_height()? <= height)
-        .then(|| format!("{ID_PREFIX}{}.{height}", offered.entry))?;
-    Some(Request { created_at_ms: Some(Time::now().0), ..Request::new(id, Action::Pay(order)) })
+fn requests(wallet: &Wallet, offers: Vec<Offered>, height: u64) -> Vec<Request> {
+    let created_at_ms = Some(wallet.own_date_ms());
+    let request = |offered: Offered| {
+        let order = Order::ending(offered, Kind::Retract, None, Vec::new()).ok()?;
+        let id = (order.first_height()? <= height)
+            .then(|| format!("{ID_PREFIX}{}.{height}", offered.entry))?;
+        Some(Request { created_at_ms, ..Request::new(id, Action::Pay(order)) })
+    };
+    offers.into_iter().filter_map(request).collect()
+}
+
+/// Releases up to 0.10.0 dated a take-back by the wallet's own clock. While that one waits for its date,
+/// no other is made.
+pub fn is_dated_ahead(task: &Task) -> bool {
+    task.id.starts_with(ID_PREFIX) && task.created_at_ms > Some(Time::now().0)
+}
+
+#[test]
+fn a_take_back_is_dated_by_the_heads_clock() {
+    use headwater_format::{Asset, Offer};
+    let (mut wallet, maker, _folder) = crate::core::crowding::new_wallet();
+    wallet.handle(0, headwater_book::Event::Clock { time_ms: 7000 }).unwrap();
+    let offer = Offer { taker: maker.sub_account(1), price: None, until: Some(5) };
+    let lapsed = Offered { entry: <_>::default(), maker, asset: Asset::COIN, amount: 9, offer };
+    assert_eq!(requests(&wallet, vec![lapsed], 100)[0].created_at_ms, Some(7001));
 }

@@ -29,6 +29,7 @@ mod link;
 mod mates;
 mod mistakes;
 mod nodes;
+mod other_spenders;
 mod partner;
 mod payout_news;
 mod questions;

@@ -43,6 +43,7 @@ impl Service {
         setup.require_known_addresses().await?;
         let (mut journal, mut contents) = Journal::open(&setup.journal, setup.head, &listed)?;
         setup.require_binding()?;
+        contents.tasks.retain(|it| !crate::lapses::is_dated_ahead(it));
         let earlier = setup.recall_earlier_heads(&mut contents.cache).await?;
         let Setup {
             settings,
@@ -108,6 +109,9 @@ impl Service {
         )?;
         core.wallet().note_start(crate::Time::now().0);
         core.wallet().await_ledger();
+        // A crash may have come before their orders were cancelled.
+        sub_accounts.dropped_tokens().into_iter().for_each(|it| core.wallet().drop_token(it));
+        verifier.watch_spends(by_name.into_values(), core.wallet().book_snapshot());
         core.wallet().set_earlier_formers(earlier.formers);
         let server = Server::bind(&api).await.context("`api`")?;
         server.reload_from(settings, RELOADED)?;
@@ -155,7 +159,6 @@ impl Service {
                 started: tokio::time::Instant::now(),
                 term: 0.into(),
                 unasked: watch::Sender::new(None),
-                balances: Default::default(),
                 failures: Default::default(),
                 feed_lags: Default::default(),
                 waits,
@@ -175,6 +178,7 @@ impl Service {
                 _ = callers::follow_reloads(reloads, &service.core) => has_ended("following its tokens"),
                 () = verifier.keep_asking_ledger() => has_ended("asking the main ledger"),
                 _ = crate::payout_news::keep_telling(&service.core) => has_ended("following the main ledger"),
+                never = crate::other_spenders::keep_looking(&service) => match never {},
                 why = service.sub_accounts.failure() => Err(why),
                 failed = learnt::keep_saving(&self.folder, verifier) => failed,
                 never = records::keep_saving(&self.folder, &service.core.members) => match never {},

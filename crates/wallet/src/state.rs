@@ -1,8 +1,8 @@
 //! What the service's routes and background tasks share.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex};
 
 use headwater_format::{Address, Manifest};
 use headwater_http::{Pool, access::Access};
@@ -45,8 +45,6 @@ pub struct ServiceState {
     pub term: AtomicU64,
     /// The partner has yet to be asked about the ended ids from here on. None while it does not answer.
     pub unasked: tokio::sync::watch::Sender<Option<headwater_book::Place>>,
-    /// Each account's last balance, for when no member gives one.
-    pub balances: Mutex<BTreeMap<Address, u128>>,
 }
 
 impl ServiceState {

@@ -67,6 +67,12 @@ struct Issued {
     may_pay: bool,
 }
 
+impl SubAccount {
+    fn dropped_token(&self, address: Address) -> Option<SeriesId> {
+        (self.is_dropped && self.token.is_some()).then(|| SeriesId::new(&address, self.number))
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Change {
     account: Address,
@@ -207,8 +213,16 @@ impl SubAccounts {
 
     /// Its newest token, if that is refused ahead of the link that says so.
     pub fn dropped_token(&self, address: Address) -> Option<SeriesId> {
-        let sub = self.get(address).filter(|it| it.is_dropped && it.token.is_some())?;
-        Some(SeriesId::new(&address, sub.number))
+        self.get(address)?.dropped_token(address)
+    }
+
+    /// Each [`Self::dropped_token`].
+    pub fn dropped_tokens(&self) -> Vec<SeriesId> {
+        let known = self.known();
+        let subs = known.accounts.iter().flat_map(|(account, list)| {
+            list.changed.iter().map(|(number, sub)| (account.sub_account(*number), sub))
+        });
+        subs.filter_map(|(address, sub)| sub.dropped_token(address)).collect()
     }
 
     pub fn count(&self, account: Address) -> usize {

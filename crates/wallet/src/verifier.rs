@@ -8,6 +8,7 @@ mod ledger_word;
 mod manifests;
 mod pace;
 mod payees;
+mod plain_spends;
 mod recent;
 mod sayings;
 mod scans;
@@ -74,6 +75,7 @@ pub struct Verifier {
     pub(crate) records: Records,
     pace: Pace,
     signposts: payees::Signposts,
+    plain_spends: Mutex<plain_spends::PlainSpends>,
 }
 
 impl Verifier {
@@ -99,6 +101,7 @@ impl Verifier {
             records,
             pace,
             signposts: Default::default(),
+            plain_spends: Default::default(),
         }
     }
 
@@ -178,6 +181,7 @@ impl Verifier {
         let rounds = rounds.into_iter().zip(ids).zip(payees);
         let rounds = rounds.map(|((applied, ids), payees)| Round { applied, ids, payees });
         let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
+        self.note_plain_spends(&rounds);
         kept.recent.keep(&rounds);
         if has_end && (rounds.len() as u64) < count {
             self.pace.note(rounds.len(), began.elapsed());

@@ -232,3 +232,37 @@ async fn a_withdrawal_is_final_only_once_the_ledger_has_paid_it_for_good() {
     assert!(is_final_on_ledger().await, "{paid}");
     assert_eq!((&paid["transfer"], &paid["payout"]["final"]), (&saved["transfer"], &json!(true)));
 }
+
+#[tokio::test]
+async fn a_balance_that_the_wallet_cannot_learn_is_null_and_has_no_sample() {
+    let firm = Firm::start(FUNDS).await;
+    firm.status_when(|it| it["accounts"]["desk"]["available"] == *FUNDS.to_string()).await;
+    firm.net.members().for_each(|(_, process)| process.kill());
+    firm.crash().await;
+    let desk = firm.status_when(|_| true).await["accounts"]["desk"].take();
+    assert!(desk["available"].is_null() && desk["free_entries"].is_null(), "{desk}");
+    let url = format!("{}/metrics", firm.url.lock().unwrap());
+    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+    let metrics = http.get(url).bearer_auth(&firm.token).send().await.unwrap().text().await;
+    assert!(!metrics.unwrap().contains("headwater_wallet_available{"));
+}
+
+#[tokio::test]
+async fn a_theft_is_counted_although_the_wallet_never_tries_those_entries() {
+    let firm = Firm::start(FUNDS).await;
+    assert_eq!(firm.pay("rent", 5).await["status"], "saved");
+    let key = headwater_files::read_key(&firm.folder.path().join("desk.key")).unwrap();
+    let steal = async |from| {
+        let loot = Output::new(70, from);
+        firm.net.pay(member(0), loot).await.unwrap();
+        let head = firm.net.client(member(0)).unwrap();
+        let thief = Wallet::new(head, key.clone(), from).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let outputs = vec![Output::new(70, firm.payee)];
+        let theft = thief.prepare_with_change(outputs, deadline).await.unwrap();
+        firm.net.save(member(0), &theft).await.unwrap();
+    };
+    steal(firm.account).await;
+    steal(firm.account.sub_account(7)).await;
+    firm.status_when(|it| it["conflicts"] == 2).await;
+}

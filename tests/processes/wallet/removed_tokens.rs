@@ -293,3 +293,27 @@ async fn a_customers_order_ends_with_a_token_that_was_taken_away_while_the_head_
     firm.net.members().for_each(|(_, process)| process.start().unwrap());
     assert_eq!(ending(&firm, &id).await, "cancelled");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_customers_orders_end_although_a_crash_comes_just_after_its_token_is_refused() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let mut wallet = firm.serve("first", &firm.config, init).await;
+    let (token, prefix) = super::customers::customer(&wallet).await;
+    let money = headwater_format::Output::new(900, firm.account.sub_account(7));
+    firm.net.pay(crate::support::member(0), money).await.unwrap();
+    // Its first request needs a link.
+    let own = std::mem::replace(&mut wallet.token, token.clone());
+    wallet.until(Method::GET, "/v1/balances", &Value::Null, |it| it["error"].is_null()).await;
+    wallet.token = own;
+    liar.tell(Lie::DropsTransfers);
+    let id = format!("{prefix}out");
+    submit_with(&mut wallet, &token, &id).await;
+    let orders = wallet.home.join("journal/orders");
+    let uncancelled = std::fs::read(&orders).unwrap();
+    let refusal = wallet.call(Method::DELETE, "/v1/sub-accounts/7/token", &Value::Null).await;
+    assert_eq!(refusal["error"]["code"], "not_ready", "{refusal}");
+    wallet.crash_and(|_| std::fs::write(&orders, uncancelled).unwrap()).await;
+    liar.tell(Lie::None);
+    assert_eq!(ending(&wallet, &id).await, "cancelled");
+}

@@ -11,12 +11,12 @@ class AccountStatus(Model):
     address: VouchedAddress
     head_address: VouchedAddress
     """The one to give to payers."""
-    available: Amount
-    """Of the coin. `assets` has the others."""
+    available: Amount | None
+    """Of the coin. `assets` has the others. None if no member answers."""
     assets: tuple[Sum, ...] | None = None
     key: str | None = None
     sub_accounts: int | None = None
-    free_entries: int
+    free_entries: int | None
     queued: int
     journal: str
     feed_lag_ms: int | None = None

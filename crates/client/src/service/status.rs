@@ -45,13 +45,13 @@ pub struct AccountStatus {
     pub address: Address,
     /// The one to give to payers.
     pub head_address: HeadAddress,
-    /// Of the coin. `assets` has the others.
-    #[serde_as(as = "DisplayFromStr")]
-    pub available: u128,
+    /// Of the coin. `assets` has the others. None if no member answers.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub available: Option<u128>,
     pub assets: Option<Vec<Sum>>,
     pub key: Option<PublicKey>,
     pub sub_accounts: Option<u64>,
-    pub free_entries: u64,
+    pub free_entries: Option<u64>,
     pub queued: u64,
     pub journal: String,
     pub webhook_cursor: Option<String>,

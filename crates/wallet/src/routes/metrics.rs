@@ -97,7 +97,7 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
     }
     let by_account: [(_, _, OfAccount); 5] = [
         ("available", "What an account has once all that is signed is saved", &|_, it| {
-            Some(it.available as f64)
+            it.available.map(|it| it as f64)
         }),
         (
             "feed_lag_seconds",

@@ -69,12 +69,12 @@ pub struct Status {
 pub struct Account {
     pub address: Address,
     pub head_address: HeadAddress,
-    #[serde_as(as = "DisplayFromStr")]
-    pub available: u128,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub available: Option<u128>,
     pub assets: Option<Vec<Sum>>,
     pub key: Option<PublicKey>,
     pub sub_accounts: usize,
-    pub free_entries: usize,
+    pub free_entries: Option<usize>,
     pub queued: usize,
     pub journal: &'static str,
     pub feed_lag_ms: Option<u64>,
@@ -227,21 +227,19 @@ impl ServiceState {
             Some((name.clone(), pause.clone().or(posting.trouble.clone())?))
         });
         let feed_lags = self.feed_lags.by_account();
-        let mut balances = self.balances.lock().expect("nothing panics under the lock");
         let accounts = accounts.into_iter().zip(funds).map(
             |((address, record, formers, unlisted_formers), (funds, assets))| {
                 let cursor = |address, part| self.delivered.get((address, part));
                 let former = |(it, _): (Address, _)| Some((it.to_string(), cursor(it, Part::Own)?));
                 let posting = self.name_of(address).and_then(|name| postings.get(name));
-                balances.extend(funds.available.map(|it| (address, it)));
                 Account {
                     address,
                     head_address: address.named(members.head),
-                    available: balances.get(&address).copied().unwrap_or(0),
+                    available: funds.available,
                     assets,
                     key: record.map_or(address.account, |it| it.key),
                     sub_accounts: self.sub_accounts.count(address),
-                    free_entries: funds.free_entries,
+                    free_entries: funds.available.map(|_| funds.free_entries),
                     queued: funds.queued,
                     journal,
                     feed_lag_ms: feed_lags.get(&address).copied(),
@@ -278,7 +276,7 @@ impl ServiceState {
             saved,
             cancelled,
             failed,
-            conflicts,
+            conflicts: conflicts + members.verifier.plain_spends(),
             merges,
             history_gone_until: gone_until_ms.map(Time),
             unread_adoptions,

@@ -17,7 +17,7 @@ use headwater_http::{Scope, TokenId};
 use tokio::time::{Instant, sleep};
 
 use super::sub_accounts::change;
-use super::{ServiceState, bad, unreadable};
+use super::{ServiceState, bad, stopping, unreadable};
 use crate::core::{Handle, Wallet};
 use crate::explain_refusal;
 use crate::sub_accounts::TokenChange;
@@ -86,6 +86,17 @@ async fn require_newest(service: &ServiceState, made: TokenChange) -> Result<()>
     Err(Problem::new(ErrorCode::Unauthorized, why))
 }
 
+/// Refuses the token, and ends its orders.
+async fn drop_token(
+    service: Arc<ServiceState>,
+    address: Address,
+    as_of: Option<u64>,
+) -> Result<()> {
+    change(&service, move |all| all.drop_token(address, as_of)).await?;
+    let dropped = service.sub_accounts.dropped_token(address);
+    service.inspect(move |wallet| dropped.into_iter().for_each(|it| wallet.drop_token(it))).await
+}
+
 /// Succeeds once no wallet takes an earlier token.
 pub async fn replace(
     service: &Arc<ServiceState>,
@@ -102,13 +113,9 @@ pub async fn replace(
     let as_of = headers.get(AS_OF_HEADER).map(|it| it.to_str().ok()?.parse().ok());
     let is_bad = || bad(format!("`{AS_OF_HEADER}` is the status's `book_snapshot`"));
     let as_of: Option<u64> = as_of.map(|it| it.ok_or_else(is_bad)).transpose()?;
-    change(service, move |all| all.drop_token(address, as_of)).await?;
-    let dropped = service.sub_accounts.dropped_token(address);
-    let begin = move |wallet: &mut Wallet| {
-        dropped.into_iter().for_each(|token| wallet.drop_token(token));
-        TokenChange::begin(wallet, address)
-    };
-    let new = service.inspect(begin).await?;
+    // As a task, so that a caller who hangs up cannot stop it halfway.
+    tokio::spawn(drop_token(service.clone(), address, as_of)).await.map_err(|_| stopping())??;
+    let new = service.inspect(move |wallet| TokenChange::begin(wallet, address)).await?;
     let _asking = Asking(service.core.clone(), new);
     if let Some(snapshot) = as_of {
         service.inspect(move |wallet| wallet.limit_change(new.id(), snapshot)).await?;

@@ -114,16 +114,20 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    /// The date for an id that the wallet makes up, once it knows all. A link waits until the head's
+    /// clock has reached its date, so a clock that is ahead must not give that.
+    pub fn own_date_ms(&self) -> u64 {
+        let known_ms = self.payer.clock.time_ms().max(self.reader.memory.earlier_settled_ms);
+        known_ms.max(self.reader.gone_until_ms().unwrap_or(0)).saturating_add(1)
+    }
+
     /// The id for a change of that sub-account's token, until [`Self::abandon`].
     ///
-    /// Its link waits until the head's clock has reached its time, so a clock that is ahead must not give
-    /// that. Times order only links of one snapshot, and those are all one wallet's: any other signs
-    /// behind a link only once that is saved.
+    /// Times order only links of one snapshot, and those are all one wallet's: any other signs behind a
+    /// link only once that is saved.
     pub fn begin_change(&mut self, address: &Address, wall_ms: u64, random: u64) -> SeriesId {
-        let known_ms = self.payer.clock.time_ms().max(self.reader.memory.earlier_settled_ms);
-        let past_ms = known_ms.max(self.reader.gone_until_ms().unwrap_or(0));
         let time_ms = match self.reader.knows_all() && !mutant("wallet-dates-tokens-by-its-clock") {
-            true => wall_ms.min(past_ms.saturating_add(1)),
+            true => wall_ms.min(self.own_date_ms()),
             false => wall_ms,
         };
         let Tokens { begun, changes, .. } = &mut self.payer.tokens;
