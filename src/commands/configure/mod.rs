@@ -238,6 +238,8 @@ impl Site {
         if let Some(table) = tower_table {
             if is_new(tower::FOLDER) {
                 file.add_table("tower", table)?;
+                // A table with another token is for a watchtower that exists already.
+                file.require("tower.token_file", "a new watchtower")?;
             }
             ensure!(
                 file.get("tower")?.is_some(),

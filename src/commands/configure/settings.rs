@@ -1,10 +1,11 @@
 //! A TOML file that the operator may have edited. A new part is added to it, and nothing else changes.
 
-use std::os::unix::fs::PermissionsExt;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, differences, parse_toml, read_text, replace, write_once};
+use headwater_files::{Draft, Readers, Replaces, differences, parse_toml, read_text, write_once};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use toml::{Spanned, Table, Value};
@@ -18,16 +19,13 @@ pub struct Settings {
     /// What the file has now.
     found: Option<String>,
     text: String,
+    /// Of a new file.
     readers: Readers,
 }
 
 impl Settings {
-    pub fn new(path: PathBuf, fresh_text: String, mut readers: Readers) -> Result<Self> {
+    pub fn new(path: PathBuf, fresh_text: String, readers: Readers) -> Result<Self> {
         let found = path.symlink_metadata().is_ok().then(|| read_text(&path)).transpose()?;
-        if found.is_some() {
-            let is_public = path.metadata()?.permissions().mode() & 0o004 != 0;
-            readers = if is_public { Readers::Anyone } else { Readers::OwnerOnly };
-        }
         let fresh = parse_toml(&path, &fresh_text)?;
         Ok(Self { text: found.clone().unwrap_or(fresh_text), path, fresh, found, readers })
     }
@@ -106,8 +104,22 @@ impl Settings {
         match &self.found {
             None => write_once(&self.path, &self.text, self.readers),
             Some(found) if *found == self.text => Ok(()),
-            Some(_) => replace(&self.path, &self.text, self.readers),
+            Some(_) => {
+                self.edit().with_context(|| format!("cannot add to {}", self.path.display()))
+            }
         }
+    }
+
+    /// Its program may run as another user, who must still be able to read it.
+    fn edit(&self) -> Result<()> {
+        let path = self.path.canonicalize()?;
+        let old = path.metadata()?;
+        let draft = Draft::new(&path, Readers::OwnerOnly, Replaces::Anything)?;
+        fchown(draft.file(), Some(old.uid()), Some(old.gid()))
+            .context("run this as its owner, or as root")?;
+        draft.file().set_permissions(old.permissions())?;
+        draft.file().write_all(self.text.as_bytes())?;
+        draft.finish()
     }
 }
 

@@ -1,6 +1,7 @@
 //! `configure` runs again over files that an operator has edited.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
 use headwater_devnet::wait_for;
 
@@ -133,4 +134,50 @@ async fn a_backup_from_before_a_change_of_keys_is_refused() {
         Ok(())
     };
     wait_for(None, is_refused).await.unwrap();
+}
+
+#[test]
+fn a_file_that_is_added_to_keeps_its_owner_its_mode_and_any_link_to_it() {
+    let (_held, folder, configure) = ready("node.example:7401");
+    run(&folder, &configure);
+    let (link, file) = (folder.join("node.toml"), folder.join("managed.toml"));
+    fs::rename(&link, &file).unwrap();
+    symlink("managed.toml", &link).unwrap();
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can give a file away.
+    let _ = chown(&file, Some(1), Some(2));
+    let access = || link.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+
+    run(&folder, &format!("{configure} --tower tower.example:7402"));
+    assert_eq!(access(), before);
+    assert!(link.is_symlink() && fs::read_to_string(file).unwrap().contains("\n[tower]\n"));
+}
+
+/// Moves a part's folder away, names its token anew, and runs the same command again.
+fn is_made_again_after_a_new_token(part: &str) -> bool {
+    let (_held, folder, configure) = ready("node.example:7401");
+    let (command, token) =
+        (format!("{configure} --{part} 127.0.0.1:7402"), format!("{part}.token"));
+    run(&folder, &command);
+    fs::remove_dir_all(folder.join(part)).unwrap();
+    fs::rename(folder.join(&token), folder.join("next.token")).unwrap();
+    edit(&folder.join("node.toml"), &token, "next.token");
+    let before = files_in(&folder);
+    let _ = try_run(&folder, &command);
+    files_in(&folder) != before
+}
+
+#[test]
+fn a_watchtower_whose_token_has_another_name_is_not_made_again() {
+    assert!(!is_made_again_after_a_new_token("tower"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wallet whose token has another name is made again")]
+fn nor_is_such_a_wallet() {
+    assert!(
+        !is_made_again_after_a_new_token("wallet"),
+        "known issue: a wallet whose token has another name is made again"
+    );
 }
