@@ -34,8 +34,8 @@ async fn a_node_whose_files_are_ruined_sends_its_operators_close() -> Result<()>
     ruin_files(&net, member(0).machine(0))?;
     net.member(member(LOST)).kill();
     net.sign_stay(&[LOST]).await?;
-    net.land_stay().await?;
     net.client(member(0))?.close(net.plan().manifests[0].head_id()).await?;
+    net.land_stay().await?;
     let is_paid = || async {
         net.ledger_admin()?.mine(1).await?;
         ensure!(paid(&net, 0).await? == before + DEPOSIT, "it has yet to be paid");
