@@ -1027,3 +1027,6 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A member's word stood in for a book's date](bugs/a-members-word-stood-in-for-a-date.md)
 - [An init that failed early left no trace](bugs/an-init-that-failed-early-left-no-trace.md)
 - [An old head advised a new id for an order of the next one](bugs/an-old-head-advised-a-new-id-for-the-next-ones-order.md)
+- [A list lost its member](bugs/a-list-lost-its-member.md)
+- [One token's resends shut out another's](bugs/one-tokens-resends-shut-out-anothers.md)
+- [The driver reported breaches that it had only failed to read](bugs/the-driver-reported-what-it-had-not-read.md)
