@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Case, Findings, HeadSummary, PhaseTally, Recovery, Second, Waits};
-use crate::history::{NEVER, Verdict};
+use crate::history::{NEVER, Trace, Verdict};
 use crate::plan::Kind;
 use crate::workload::micros;
 
@@ -119,6 +119,30 @@ fn windows(case: Case) -> Vec<Window> {
     windows
 }
 
+/// When clients heard of a snapshot above all before it. A resend is told of old ones even in a stall.
+fn advances_us(traces: &[Trace]) -> Vec<u64> {
+    let mut firsts_us = foldhash::HashMap::default();
+    for trace in traces.iter().filter(|trace| trace.saved_us != NEVER) {
+        let first_us = firsts_us.entry(trace.snapshot).or_insert(NEVER);
+        *first_us = trace.saved_us.min(*first_us);
+    }
+    let mut heard = Vec::from_iter(firsts_us.into_iter().map(|(number, at_us)| (at_us, number)));
+    heard.sort_unstable();
+    let mut newest = 0;
+    heard.retain(|&(_, number)| {
+        let is_new = number > newest;
+        newest = newest.max(number);
+        is_new
+    });
+    heard.into_iter().map(|(at_us, _)| at_us).collect()
+}
+
+/// Of the stops that begin within the span. A later one is another fault's.
+fn longest_stop_us(advances_us: &[u64], span_us: &Range<u64>) -> u64 {
+    let stops = advances_us.windows(2).filter(|pair| span_us.contains(&pair[0]));
+    stops.map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}
+
 /// What was due before the faults ended must be saved when their allowance ends.
 fn recovery(case: Case, window: &Window, findings: &mut Findings) {
     let (head, plan) = (case.head, &case.head.plan);
@@ -155,13 +179,9 @@ fn recovery(case: Case, window: &Window, findings: &mut Findings) {
             first_late.get_or_insert(step);
         }
     }
-    let saves = head.traces.iter().map(|trace| trace.saved_us);
-    let meanwhile = |at_us: &u64| (window.span_us.start..=last_saved_us).contains(at_us);
-    let mut times_us = Vec::from_iter(saves.clone().filter(meanwhile));
-    times_us.sort_unstable();
-    let stopped_us = times_us.windows(2).map(|pair| pair[1] - pair[0]).max();
-    recovery.stopped_ms = stopped_us.unwrap_or(0) as f64 / 1e3;
-    let first_saved_us = saves.filter(|at_us| (window.end_us..NEVER).contains(at_us)).min();
+    let advances_us = advances_us(&head.traces);
+    recovery.stopped_ms = longest_stop_us(&advances_us, &window.span_us) as f64 / 1e3;
+    let first_saved_us = advances_us.into_iter().find(|at_us| *at_us >= window.end_us);
     let after_end_ms = |at_us: u64| (at_us - window.end_us) as f64 / 1e3;
     recovery.saving_again_ms = first_saved_us.map(after_end_ms);
     recovery.all_saved_ms = after_end_ms(last_saved_us);
@@ -171,4 +191,18 @@ fn recovery(case: Case, window: &Window, findings: &mut Findings) {
         findings.missed.push(format!("{late} transfers were unsaved {when}; the first is {name}"));
     }
     findings.recoveries.push(recovery);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_is_neither_split_by_old_answers_nor_taken_from_a_later_fault() {
+        let saved = |(saved_us, snapshot)| Trace { sent_us: 0, saved_us, snapshot, saved_by: 0 };
+        let heard = [(10, 1), (20, 3), (40, 3), (50, 2), (80, 4), (90, 5), (300, 6), (NEVER, 0)];
+        let advances_us = advances_us(&heard.map(saved));
+        assert_eq!(advances_us, [10, 20, 80, 90, 300]);
+        assert_eq!(longest_stop_us(&advances_us, &(0..85)), 60);
+    }
 }
