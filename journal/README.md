@@ -99,6 +99,9 @@ What limits a head's rate, and the memory and disk that it takes.
 - [The intake's tables](decisions/the-intakes-tables.md)
 - [A leaner executor, and a quicker replay](decisions/a-leaner-executor.md)
 - [A quick start](decisions/a-quick-start.md)
+- [A restart at the peak](decisions/a-restart-at-the-peak.md)
+- [A quick return from an empty disk](decisions/a-quick-return.md)
+- [The long run's tail](decisions/the-long-runs-tail.md)
 - [Listing a checkpoint with no lock](decisions/checkpoints-with-no-lock.md)
 
 ### Groups
@@ -213,7 +216,7 @@ How the promises are checked, and what each check found.
 - [Making the test run quick](decisions/quick-tests.md)
 - [A newcomer's first build](decisions/first-build.md)
 - [A short loop from an edit to a timing](decisions/a-short-loop.md), with the baseline of 0.9.0
-- [0.10.0 beside 0.9.0](decisions/timings-of-0-10.md), on a machine without AVX-512
+- [Early builds of 0.11.0 beside 0.9.0](decisions/timings-of-0-10.md), on a machine without AVX-512
 - [The units under a real systemd](decisions/systemd-units.md)
 - [An audit of what waits for a sync, and what a dispute waits for](decisions/audit-of-syncs-and-disputes.md)
 - [Can a peer use the holds on a close?](decisions/holds-on-a-close-audited.md)
@@ -1030,3 +1033,34 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [A list lost its member](bugs/a-list-lost-its-member.md)
 - [One token's resends shut out another's](bugs/one-tokens-resends-shut-out-anothers.md)
 - [The driver reported breaches that it had only failed to read](bugs/the-driver-reported-what-it-had-not-read.md)
+- [One command hid a book from `wallet init` for good](bugs/a-command-hid-the-book-from-init.md)
+- [A configured wallet refused refunds](bugs/a-configured-wallet-refused-refunds.md)
+- [A crash kept the orders of a token that was refused](bugs/a-crash-kept-a-refused-tokens-orders.md)
+- [A failed postponement bound the group](bugs/a-failed-postponement-bound-the-group.md)
+- [A fast clock locked lapsed reservations](bugs/a-fast-clock-locked-lapsed-reservations.md)
+- [A group's recipe spread the funds key](bugs/a-groups-recipe-spread-the-funds-key.md)
+- [A member's word showed that a service had begun a book](bugs/a-members-word-began-a-book.md)
+- [A new account got the address of a dropped one](bugs/a-new-account-got-a-dropped-ones-address.md)
+- [A member's rate limit counted as silence](bugs/a-rate-limit-counted-as-silence.md)
+- [A reload kept the paths of its start, and reported success](bugs/a-reload-kept-the-paths-of-its-start.md)
+- [A reply with no end slowed a webhook](bugs/a-reply-with-no-end-slowed-a-webhook.md)
+- [A standby called an order a mistake that its partner had taken](bugs/a-standby-called-a-taken-order-a-mistake.md)
+- [A theft from a wallet's account raised no alert](bugs/a-theft-raised-no-alert.md)
+- [A TLS key could be open to all](bugs/a-tls-key-could-be-open-to-all.md)
+- [A wallet showed 0 for money that it did not know](bugs/a-wallet-showed-0-for-unknown-money.md)
+- [A watchtower dropped `--ledger` beside its file](bugs/a-watchtower-dropped-its-ledger-option.md)
+- [A watchtower's fuel could be paid away](bugs/a-watchtowers-fuel-could-be-paid-away.md)
+- [An account was first used while it moved to another book](bugs/an-account-was-used-while-it-moved.md)
+- [An exit and a fee with no limit](bugs/an-exit-and-a-fee-with-no-limit.md)
+- [An `init` that lacked a key left no trace](bugs/an-init-with-no-key-left-no-trace.md)
+- [An order outlived its caller](bugs/an-order-outlived-its-caller.md)
+- [Another ledger's mark paid an id again](bugs/another-ledgers-mark.md)
+- [`configure` changed who could read a file](bugs/configure-changed-who-could-read-a-file.md)
+- [`configure` made a moved part again](bugs/configure-made-a-moved-part-again.md)
+- [`configure` undid an operator's edits](bugs/configure-undid-an-operators-edits.md)
+- [`configure` widened a private address](bugs/configure-widened-a-private-address.md)
+- [`configure`'s certificates had one subject](bugs/configures-certificates-had-one-subject.md)
+- [Eight bytes chose the commands' manifest](bugs/eight-bytes-chose-the-commands-manifest.md)
+- [Members signed on a ledger that could not protect them](bugs/members-signed-on-an-old-ledger.md)
+- [The watchtower's unit ignored its file](bugs/the-watchtowers-unit-ignored-its-file.md)
+- [Versions were erased with no grace](bugs/versions-were-erased-with-no-grace.md)

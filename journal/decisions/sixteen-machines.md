@@ -94,3 +94,47 @@ Those runs had no faults. Release 0.10.0 stood for over 3 s when a member was ki
 Three members on one machine cannot repeat that: they have no fifteen links to fetch from, no round trips, and no disk of their own.
 
 So: **how long does this release stand in those cases, in which phase, and what do lone members and groups save beside the bare program?** That again takes sixteen machines of 8 cores, and one more.
+
+The workloads have the main job's members and traffic. *Large* has 10 million entries at 100,000 a second. *Overload* has 2 million, and is offered more than it can save. *Groups* has 48 nodes, three on each machine, is offered 200,000, and has seven leaders struck.
+All builds are `quick` ones, on two sets of machines **with AVX-512**, 2 ms or more apart. The sets differ, so only the peak's table compares builds fairly.
+
+### The stops
+
+A stop is the time from the node's start until it has recovered, by its own log. Each figure is one run.
+
+| Stop, s | Goal | `47b309e2`, on Zen 5 whose hosts withheld up to 5.5 cores | `c06e3374`, on Zen 4 that withheld up to 3.9 |
+|---|---|---|---|
+| A kill in the overload | 1 | 1.25 | **1.21** |
+| The busiest member is killed in the large head | 1.5 | 2.9 | **3.7**; 1.50 |
+| An empty disk in the large head | 8 | 22.4 | **9.8**; 6.9 |
+| Of which the checkpoint's fetch | | 6.3 | 1.5; 1.4 |
+| An empty disk in the overload | | 16.0 | 3.1 |
+
+The second build has [the batched replay](a-restart-at-the-peak.md) and [the return from all peers](a-quick-return.md).
+In the 3.7 s, that member's host withheld a third of its cores, its clients' resends ran on the rest, and it read 720 MB from a disk that gives 1.2 GB/s. The 9.8 s began while the head was still behind from an earlier fault.
+
+The first build's overload ended with 2.3 million transfers unsaved, as one host withheld 70 to 80% of its cores for half a minute. Its audit reported four pairs of rivals of which neither was saved. The other audits were clean.
+
+**The driver's own figure for a stop was wrong here:** 986 ms, where nothing was saved for nearly 4 s. A resend is told `saved` even in a stall, and those answers split the gap. It now goes by the newest snapshot that a client has heard of. We saw it only because the counts by second disagreed.
+
+### The peak, beside 0.10.0
+
+The builds took turns on the second set for 15 s each, offered 280,000 a second. No host withheld over 1.3 cores, and all audits were clean.
+
+| | `c06e3374` | 0.10.0, which is `b6a8f960` |
+|---|---|---|
+| Thousands saved a second | 235, 205, 204 | 171, 167, 127 |
+| CPU for a transfer at each member, µs | 17.2, 17.5, 17.9 | 21.8, 22.0, 24.0 |
+| The most memory of a member, MiB | 598, 563, 565 | 693, 686, 734 |
+| Cores used by the busiest member's host, and by most others | 5.9 to 6.5; about 4.3 | 5.5 to 6.4; about 4.2 |
+
+The bare program saved 327,000 of 330,000, and 256,000 when offered 390,000 or 480,000. So its peak is at least 327,000, and **this build has at most 0.62 to 0.72 of it, where the goal is 0.8.**
+The busiest member takes 30% of the traffic. Its host also runs those clients and the tunnels for its uploads, and had the fewest idle cores. We did not trace whether it sets the pace.
+
+### Groups
+
+They saved 78,000 a second with the first build, and 74,000 with the second, at 35 and 44 µs for each group. **That is a miss, and less than 0.10.0's 95,000 on other machines.** We did not run 0.10.0 beside them, so a loss is not ruled out.
+The first run drained its backlog. The second ended with 900,000 transfers unsaved, and had single seconds with almost none. Both audits were clean.
+
+Leaders fall on hosts by chance. In the first run two hosts had three leaders each and five had none, and those two were the slowest in every stage. Each host also wrote 200 MB/s for its three nodes.
+A run with a machine for each node would tell that from the cost of a group itself.
