@@ -113,7 +113,7 @@ A stop is the time from the node's start until it has recovered, by its own log.
 The second build has [the batched replay](a-restart-at-the-peak.md) and [the return from all peers](a-quick-return.md).
 In the 3.7 s, that member's host withheld a third of its cores, its clients' resends ran on the rest, and it read 720 MB from a disk that gives 1.2 GB/s. The 9.8 s began while the head was still behind from an earlier fault.
 
-The first build's overload ended with 2.3 million transfers unsaved, as one host withheld 70 to 80% of its cores for half a minute. Its audit reported four pairs of rivals of which neither was saved. The other audits were clean.
+The first build's overload ended with 2.3 million transfers unsaved, as one host withheld 70 to 80% of its cores for half a minute. Its audit reported pairs of rivals of which neither was saved. The other audits were clean.
 
 **The driver's own figure for a stop was wrong here:** 986 ms, where nothing was saved for nearly 4 s. A resend is told `saved` even in a stall, and those answers split the gap. It now goes by the newest snapshot that a client has heard of. We saw it only because the counts by second disagreed.
 
