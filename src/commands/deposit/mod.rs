@@ -410,7 +410,9 @@ async fn begin_recovery(args: &Args, id: DepositId) -> Result<Purse> {
     let purse = Purse::new(views, Some(key), address, args.fee);
     match found.state {
         DepositState::Open => {
-            _ = purse.offer_recovery(id, &found.deposit, args.fee, &purse.look().await?).await?
+            let view = purse.look().await?;
+            purse.check_recovery(&found.deposit, &view).await?;
+            purse.offer_recovery(id, &found.deposit, args.fee, &view).await?;
         }
         DepositState::Recovered | DepositState::Refunded { .. } => {}
         DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),

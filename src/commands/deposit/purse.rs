@@ -6,8 +6,8 @@ use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
     Address, Amounts, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId,
-    HeadView, Header, Invalid, LifeId, Manifest, Operation, PublicKey, SecretKey, Transfer, Unit,
-    Venue, Witness, check_shape, hash_of,
+    HeadView, Header, Invalid, LifeId, Manifest, Operation, PublicKey, SecretKey, Terms, Transfer,
+    Unit, Venue, Witness, check_shape, hash_of,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
@@ -116,9 +116,7 @@ impl Purse {
             !manifest.has_paid_out(&entry.address.owner),
             "a stay has paid that address's owner out, and the head takes no deposit for it"
         );
-        if self.address == Address::owner_only(self.address.owner) {
-            require_no_head(self.ledger(), self.address.owner).await?;
-        }
+        self.require_no_fuel().await?;
         // The account's key may be replaced by then, and would still spend on the main ledger.
         let refund = Address::owner_only(self.address.owner);
         let deposit = Deposit { head: manifest.life(), entries: vec![entry], refund, deadline };
@@ -138,6 +136,26 @@ impl Purse {
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
         transfer.witnesses.push(Witness::new(&tag, transfer.id()));
         Ok(transfer)
+    }
+
+    async fn require_no_fuel(&self) -> Result<()> {
+        if self.address == Address::owner_only(self.address.owner) {
+            require_no_head(self.ledger(), self.address.owner).await?;
+        }
+        Ok(())
+    }
+
+    /// Only for the first offer, as a fee that a crowd called for must do after it has gone.
+    pub async fn check_recovery(&self, deposit: &Deposit, view: &HeadView) -> Result<()> {
+        self.require_no_fuel().await?;
+        let Some(fee) = self.fee else { return Ok(()) };
+        let worth = if deposit.asset().is_coin() {
+            deposit.value()
+        } else {
+            let head = self.ledger().head(deposit.head).await?;
+            head.map_or_else(Terms::default, |it| it.manifest.terms).dispute_fee.into()
+        };
+        sane_fee(fee, worth, view).map(drop)
     }
 
     /// A key that only names a deposit, so that the ledger can find it if the journal is lost.

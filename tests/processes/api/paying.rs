@@ -275,6 +275,8 @@ async fn a_deposit_is_recovered_with_no_member_left() {
     let id = net.ledger_client().view(&query, None).await.unwrap().deposits[0].0;
     admin.mine(60).await.unwrap();
     let recover = format!("deposit --recover {id} --key funds.key {ledger}");
+    assert_fails(&folder, &format!("{recover} --fee 70000"), "--fee may be at most 5000");
+    assert_fails(&folder, &recover.replace("funds.key", "fuel.key"), "still guards the head");
     assert_eq!(run(&folder, &recover)["stage"], "refunded");
     let refund = net.ledger_client().entry(EntryId::of_refund(id)).await.unwrap();
     assert_eq!(refund.unwrap().entry.amount, 5000);
