@@ -23,7 +23,7 @@ const NOT_OPENED: &str = "the main ledger does not have this head, so it holds n
     A deposit to it can be recovered after its deadline";
 
 const HAS_STAYED: &str = "nothing was paid out, as the head has gone on after a stay, with this \
-    firm in it. To close it again, run this with --yes";
+    firm in it. To close it again, run this with --yes and --least-snapshot";
 
 const HAS_LEFT: &str = "this firm has left the head, and the others have raised the dispute fee \
     since, so this pays none. Once they have settled, `headwater claim` pays what the firm still owns there";
