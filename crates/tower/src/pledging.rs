@@ -10,8 +10,9 @@ use tokio::sync::watch;
 /// The edition that is to end the pledge. None while the ledger would keep none.
 pub(crate) fn due(view: &HeadView, best: Option<&Certificate>, given: &Manifest) -> Option<u32> {
     let shown = view.head.as_ref()?.certificate.header.edition();
-    // A joiner has no certificate until its manifest is in force, which may be never.
-    let until = best.map_or(given.edition().max(1), |it| it.header.edition().saturating_add(1));
+    // Until its manifest is in force, its firm may never be let in, and could then end no pledge.
+    let held = best.map(|it| it.header.edition()).filter(|it| *it >= given.edition())?;
+    let until = held.saturating_add(1);
     let is_needed = until > shown && !view.fuel.is_empty() && view.final_header().is_none();
     is_needed.then_some(until)
 }

@@ -408,6 +408,22 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
     tokio::select! { ended = exit.run(best, |_| {}) => panic!("{ended:?}"), () = ledger_does => {} }
 }
 
+/// A joiner's node hands on the ledger's certificate, before any member has approved.
+#[tokio::test]
+async fn a_watchtower_pledges_nothing_for_a_mere_proposal() {
+    let mut stage = Stage::new().await;
+    stage.head.manifest = stage.head.manifest.amended();
+    let tower = stage.start_tower(None).await;
+    tower.supply(&stage.newest).await;
+    for _ in 0..5 {
+        stage.admin.mine(1).await.unwrap();
+        let height = stage.ledger.info().await.unwrap().height;
+        until(async || tower.status().await.ledger_height == Some(height)).await;
+    }
+    let key = tower.status().await.fuel_key.unwrap();
+    assert_eq!(stage.ledger.heads_served_by(key).await.unwrap(), []);
+}
+
 /// Commands refuse only the keys that the ledger lists.
 #[tokio::test]
 async fn the_ledger_lists_a_watchtowers_fuel_key_until_its_firm_has_left() {
@@ -415,8 +431,9 @@ async fn the_ledger_lists_a_watchtowers_fuel_key_until_its_firm_has_left() {
     let (tower, ledger) = (stage.start_tower(None).await, stage.ledger.clone());
     let (key, id) = (tower.status().await.fuel_key.unwrap(), stage.head.id);
     let is_listed = async || ledger.heads_served_by(key).await.unwrap() == [id];
-    until(&is_listed).await;
     tower.supply(&stage.newest).await;
+    stage.admin.mine(1).await.unwrap();
+    until(&is_listed).await;
     for has_left in [false, true] {
         let mut next = stage.head.manifest.amended();
         next.terms.window_blocks += 1;
