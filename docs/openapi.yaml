@@ -1006,7 +1006,7 @@ components:
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
          old_memo, not_at_from, too_many_records, offer_needs_link, offer_interval, wrong_price, other_terms,
-         amending, history_gone, payee_left, owner_left]
+         amending, history_gone, payee_left, owner_left, malformed_offer]
     ErrorBody:
       type: object
       required: [error]

@@ -7,7 +7,7 @@ FLAWS = (
     *("undecodable", "wrong_version", "input_count", "repeated_input", "output_count", "zero_amount"),
     *("amount_overflow", "small_order_key", "long_reference", "empty_interval", "not_for_head"),
     *("not_for_main_ledger", "too_many_withdrawals", "malformed_rekey", "malformed_link"),
-    "withdrawal_to_sub_account",
+    *("withdrawal_to_sub_account", "malformed_offer"),
 )
 REJECTIONS = dict(
     enumerate(
