@@ -191,7 +191,8 @@ def measure(
         run["report"] = report = json.loads(lines[-1])
         run["figures"] = figures_of(load, report) | {"steal": (stolen_s() - stolen) / took_s}
         # The other misses are of limits, which a slower machine cannot meet.
-        broken = [it for it in report["missed"] if re.search("by itself|not be made|not done", it)]
+        words = "by itself|not be made|not done|not checked"
+        broken = [it for it in report["missed"] if re.search(words, it)]
         run["wrong"] = report["violations"] + broken
     return run | {"took_s": took_s}
 
