@@ -1064,3 +1064,5 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Members signed on a ledger that could not protect them](bugs/members-signed-on-an-old-ledger.md)
 - [The watchtower's unit ignored its file](bugs/the-watchtowers-unit-ignored-its-file.md)
 - [Versions were erased with no grace](bugs/versions-were-erased-with-no-grace.md)
+- [A pledge locked the fuel of a firm that was never let in](bugs/a-pledge-locked-a-rejected-firms-fuel.md)
+- [A refund's fee had no limit](bugs/a-refunds-fee-had-no-limit.md)

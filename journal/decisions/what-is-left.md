@@ -6,7 +6,7 @@
 
 [The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix has found new bugs or another route, so expect more.
 
-The fixes for 0.11.0 had one round of model testers, who found 17 more bugs, half of them made by the fixes. Nobody has yet tried what was then changed: second opinions on long lists, the libraries' choice of node, `init --after-head`, `rekey --book`, guards' seats and refunds, payments' tags, and all fixes around a stay.
+Every fix and change of speed for 0.11.0 has had a model tester, and about half of what those found was made by the fixes. Nobody has yet tried the fixes of their last finds: a stay's restart with the running settings, the spend of a refunded deposit, a watchtower's pledge, `deposit --recover`, `configure`'s modes, and a list's cursor in the libraries.
 
 | Left | Details |
 |---|---|
@@ -14,7 +14,9 @@ The fixes for 0.11.0 had one round of model testers, who found 17 more bugs, hal
 | Checks that became less strict | The wallets' simulator always accepts `Settled` for a command's undated id. `plain_payments.rs` lost its successful `send`. The heads' simulator drops undecodable messages when it invents extremes, and excuses nodes with `question_us`. |
 | Open bugs with no test | The README marks them. Most have a tester's script, which is not in the project. |
 | Fixes that are not confirmed at full size | A long round in a group of 16, and the largest round as history. Each passed its script once, for its author. |
-| Leads on paying twice | `sign` may not check a prepared deposit's tag against its id. A member's `pruned` makes plain `wallet init` take a book for begun, and `--after-head` skip its check for fresh accounts. |
+| Checks with no second reader | The test of a stay's restart with a mistake in its files, which was replaced, and the one of a watchtower's pledge. |
+| Short of their repeats | The tests of a stay's settings had 50 runs under load, but only about 38 with freezes. Several new tests of the driver, the wallet's patience and the pledge were never seen to fail. |
+| Leads from the last testers | `rekey --fee-key` does not refuse a guard's key. A joiner that runs through a rival amendment may still pledge. A watchtower's token and CA file are read at each connection, so losing them stalls a head after a stay. An upgrade's check cannot see a busy port. A returning member that pauses strikes its own sources out. A return has not met a full disk or pruned history on real processes. |
 | Other leads | `pledge` checks a key's reuse only at the tip. A payment with 128 payers scans 128 tags under the ledger's lock. Pauses in a stall may raise a group's patience to 64 s. A woken leader may refuse an order to stay at once. URLs with commas between them share one member's number, so a liar among them is not passed over. A firm that is lost just at an amendment's turn gets the wrong reason for the refused stay. |
 
 The counts below are from before those fixes. Since then 160,000 new seeds of the wallets have passed. Of 4,700 of the heads, one failed, and [that is fixed](../README.md#fixes-for-0110).
@@ -129,16 +131,16 @@ Many new tests were written with their fixes, and were not run without them. Eac
 
 | Work | Where it stands | Next | Details |
 |---|---|---|---|
-| The main job's wait | **Missed.** Without AVX-512 the p99 is 19 to 22 ms, and the median a tenth longer than 0.9.0's, as syncs take longer with no zeros. With AVX-512, on a noisy host, the p99 was 212 ms at best, and one run fell behind for good. Three sites have 136 to 147. | Time it on a quiet machine with AVX-512, and on a file system with a journal, where a log with no zeros costs most. A disk for each member. | [a-disk-that-falls-behind](a-disk-that-falls-behind.md), [a-cheaper-step](a-cheaper-step.md) |
-| The peak | **Both goals are missed.** Three members are limited by signatures without AVX-512, and by the executing thread where checks are cheap. Sixteen machines saved 220,000, 93,000 and 168,000 a second, where 0.9.0 saved 99,000 to 120,000 and the bare program up to 272,000. Their hosts withheld up to five of 8 cores. Overlapping heavy rounds evens an overload, and shows no clear gain in the wait. [Performance](../../docs/performance.md) has the release's runs on one machine. | Executing on several threads. A trace of that thread with AVX-512. Sixteen machines that keep all their cores. | [a-cheaper-peak](a-cheaper-peak.md#what-the-executing-thread-waits-for), [rounds-of-even-length](rounds-of-even-length.md), [sixteen-machines](sixteen-machines.md), [a-slow-member](a-slow-member.md), [overload](overload.md) |
+| The main job's wait | **Missed.** [Performance](../../docs/performance.md) has the figures. Spells of slow syncs are the disk's, and begin at about the rate at which a young head writes new blocks. With no spell, a step's signatures and a third sync stand in the way. | A log of only a few segments. A quiet machine with AVX-512. | [the-long-runs-tail](the-long-runs-tail.md), [a-cheaper-step](a-cheaper-step.md) |
+| The peak | **Both goals are missed.** Three members are limited by signatures without AVX-512, and by the executing thread where checks are cheap. Sixteen machines save at most 0.62 to 0.72 of a bare program's peak. Overlapping heavy rounds evens an overload, and shows no clear gain in the wait. [Performance](../../docs/performance.md) has the release's runs on one machine. | Executing on several threads. A trace of that thread with AVX-512. On sixteen machines, a trace of the busiest member's host. | [a-cheaper-peak](a-cheaper-peak.md#what-the-executing-thread-waits-for), [rounds-of-even-length](rounds-of-even-length.md), [sixteen-machines](sixteen-machines.md), [a-slow-member](a-slow-member.md), [overload](overload.md) |
 | Clients | The libraries and the service still take turns, though less often. A command rewrites its list of ids, at 32 bytes for each that it has paid. | Read one reply while the next request is under way. | [long-files-of-orders](long-files-of-orders.md) |
-| Restarts | Three runs each: a kill costs up to 1.05 s with 2 million entries, which **misses its goal**, and up to 1.13 s with 10 million, which meets it. | A second thread for the book. 10 million at a checkpoint's greatest age, 30 million, 100,000 a second, and sixteen at once. | [a-quick-start](a-quick-start.md#a-profile-of-the-load) |
+| Restarts and returns | On sixteen machines, a kill at the peak **misses its goal** by a fifth. With 10 million entries, a kill and an empty disk each met theirs in one run of two. | The rounds that were open, and the first seconds afterwards. A younger certified checkpoint. | [a-restart-at-the-peak](a-restart-at-the-peak.md), [a-quick-return](a-quick-return.md), [sixteen-machines](sixteen-machines.md#the-stops) |
 | Upgrades and amendments | An upgrade waits 0.4 to 0.9 s, in single runs. **On the clearing day an order waited up to 3.3 s for it.** A turn takes 0.05 s there. One departure in thirteen stood for 4.5 s as the machine was swamped, with no logs kept. | Repeat departures with `--logs`. Have all nodes pack at one time, [without waiting for a peer that calls nobody](handing-over-the-state.md#on-the-clearing-day). | [handing-over-the-state](handing-over-the-state.md), [amendments](amendments.md#on-the-clearing-day) |
 | Lone orders | Within 5 ms of a bare transfer at 1,000 and 5,000 a second, in three runs. The CPU is over half of 0.9.0's, and the aim was a third. | Orders on a stream, and fewer threads to wake. | [lone-orders](lone-orders.md) |
 | A late feed | It caught up in 5.3 to 9.9 s in three runs, which meets its goal. | Repeat it on the last commit. | [lone-orders](lone-orders.md#feeds) |
 | A wallet under load | From a million sub-accounts, 80,000 a second with AVX-512 in one short run, and 46,000 to 49,000 without. A book of 50 million ids keeps the rate of a million. | The engine's one thread. Find why a start takes 0.1 s in one run and 1.3 in another. | [a-wallet-under-a-heavy-load](a-wallet-under-a-heavy-load.md) |
 | The clearing day | **Both limits are missed.** Its first 140 s had a p99 of 1.4 s on one disk, from the upgrade, and 160 to 700 ms away from that. That is one run without AVX-512. Calm seconds may be 10 ms slower than before the packing. | Find out whether they are. Fewer bytes in history's index. A driver that puts wallets on several hosts. 0.9.0 beside it. | [packing-wallets-traffic](packing-wallets-traffic.md), [the-clearing-day](the-clearing-day.md) |
-| Groups | Their wait and their peak miss. | | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md) |
+| Groups | Their wait and their peak miss. On sixteen machines they [saved less than 0.10.0 did on others](sixteen-machines.md#groups). | Both releases in turn, with a machine for each node. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md) |
 | Age | Statements of quiet addresses, and a wiped member on a thin link. | | [statements](statements.md), [a-wiped-member-on-a-thin-link](a-wiped-member-on-a-thin-link.md) |
 
 ### Timings from before 0.9.0
