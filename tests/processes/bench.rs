@@ -29,8 +29,14 @@ fn start(folder: &Path, arguments: &[&str]) -> Child {
     command.stderr(Stdio::piped()).spawn().unwrap()
 }
 
-/// Limits depend on the machine's speed, so a run may miss them. The rules do not.
+/// Limits depend on the machine's speed, so a run may miss them. The rules do not, so all must be checked.
 fn report(child: Child) -> Value {
+    let report = partial_report(child);
+    assert!(!report["missed"].to_string().contains("not checked"), "{}", report["missed"]);
+    report
+}
+
+fn partial_report(child: Child) -> Value {
     let output = child.wait_with_output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout)
         .unwrap_or_else(|_| panic!("no report: {}", String::from_utf8_lossy(&output.stderr)));

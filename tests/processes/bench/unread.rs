@@ -4,7 +4,7 @@ use headwater_bench::audit::audit;
 use headwater_bench::history::Unread;
 use serde_json::json;
 
-use super::{RUN, report, start, workload};
+use super::{RUN, partial_report, start, workload};
 
 #[test]
 fn a_head_that_ends_in_a_stall_is_not_checked_and_its_fault_has_its_true_time() {
@@ -17,7 +17,7 @@ fn a_head_that_ends_in_a_stall_is_not_checked_and_its_fault_has_its_true_time() 
     let rest = "[[faults]]\nat_s = 1\nfor_s = 900\nkind = 'kill'\nmembers = [1]\n[expect]";
     let text = idle + rest + text.split("[expect]").nth(1).unwrap();
     std::fs::write(folder.path().join("w.toml"), text).unwrap();
-    let report = report(start(folder.path(), &["bench", "w.toml"]));
+    let report = partial_report(start(folder.path(), &["bench", "w.toml"]));
     assert_eq!(report["violations"], json!([]));
     for words in ["pending transfers' outcomes", "owners' pages"] {
         assert!(report["missed"].to_string().contains(words), "{}", report["missed"]);
