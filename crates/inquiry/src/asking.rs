@@ -1,8 +1,9 @@
 //! Which members are asked, and what their failures add up to.
 
 use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use headwater_book::Teller;
 use headwater_mutants::mutant;
@@ -50,10 +51,40 @@ pub async fn opinions<All: Members, T, Asking: Future<Output = Result<T>>>(
     let (is_own, first) = ask_nodes(members, with_owner).await?;
     let count = members.count();
     let others = if !is_own && count > 1 && is_decisive(&first) { count } else { 0 };
+    let heard = Heard::default();
     let others = (0..others).map(|index| {
-        members.unless_silent(index, move || question(index), move || progress(index))
+        let (member, heard) = (members.member(index).number(), heard.clone());
+        let ask = move || hear(heard.clone(), member, question(index));
+        members.unless_silent(index, ask, move || progress(index))
     });
     Ok(join_all(others).await.into_iter().flatten().chain([first]).collect())
+}
+
+async fn hear<T>(
+    heard: Heard,
+    member: usize,
+    asking: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let answer = asking.await;
+    heard.note(member, answer)
+}
+
+/// The members that have given a second opinion, through any of their nodes.
+#[derive(Clone, Default)]
+struct Heard(Arc<Mutex<HashSet<usize>>>);
+
+impl Heard {
+    /// A node that is cut off from its group puts every question off. So once a mate has answered, an
+    /// error loses its code, and is no reason to wait.
+    fn note<T>(&self, member: usize, answer: Result<T>) -> Result<T> {
+        let mut heard = self.0.lock().expect("nothing panics under the lock");
+        match answer {
+            Err(error) if heard.contains(&member) && !error.is::<Lie>() => {
+                Err(anyhow!("{error:#}"))
+            }
+            answer => answer.inspect(|_| _ = heard.insert(member)),
+        }
+    }
 }
 
 pub(crate) fn teller<All: Members>(members: &All, member: &All::Member) -> Teller {
@@ -95,4 +126,17 @@ fn history_is_gone_only_as_far_as_every_member_says() {
     assert_eq!(lack_of(vec![(0, gone(9)), (1, silent())]), None);
     let of_one_group = vec![(0, gone(9)), (0, silent())];
     assert_eq!(lack_of(of_one_group), Some(Lack::GoneBefore(9)));
+}
+
+#[test]
+fn a_node_has_no_excuse_once_its_mate_has_answered() {
+    let heard = Heard::default();
+    let keeps_code = |member| {
+        let error = heard.note::<()>(member, Err(Lack::NotHereYet.into())).unwrap_err();
+        error.is::<Lack>()
+    };
+    assert!(keeps_code(0) && keeps_code(0));
+    heard.note(0, Ok(())).unwrap();
+    assert!(!keeps_code(0));
+    assert!(keeps_code(1));
 }
