@@ -1066,3 +1066,5 @@ These can be read in any order. Each part begins with its fullest entries, which
 - [Versions were erased with no grace](bugs/versions-were-erased-with-no-grace.md)
 - [A pledge locked the fuel of a firm that was never let in](bugs/a-pledge-locked-a-rejected-firms-fuel.md)
 - [A refund's fee had no limit](bugs/a-refunds-fee-had-no-limit.md)
+- [A group's cut-off node held up an account's orders](bugs/a-cut-off-node-held-up-an-accounts-orders.md)
+- [Tests would have passed an audit that was not made](bugs/tests-passed-an-audit-that-was-not-made.md)

@@ -6,7 +6,7 @@
 
 [The README](../../README.md#known-issues) lists the open bugs. Each model tester of a fix has found new bugs or another route, so expect more.
 
-Every fix and change of speed for 0.11.0 has had a model tester, and about half of what those found was made by the fixes. Nobody has yet tried the fixes of their last finds: a stay's restart with the running settings, the spend of a refunded deposit, a watchtower's pledge, `deposit --recover`, `configure`'s modes, and a list's cursor in the libraries.
+Every fix and change of speed for 0.11.0 has had a model tester, and about half of what those found was made by the fixes. Nobody has yet tried the fixes of their last finds: a stay's restart with the running settings, the spend of a refunded deposit, a watchtower's pledge, `deposit --recover`, `configure`'s modes, a second opinion from a node that is cut off, and a list's cursor in the libraries.
 
 | Left | Details |
 |---|---|
@@ -15,7 +15,7 @@ Every fix and change of speed for 0.11.0 has had a model tester, and about half 
 | Open bugs with no test | The README marks them. Most have a tester's script, which is not in the project. |
 | Fixes that are not confirmed at full size | A long round in a group of 16, and the largest round as history. Each passed its script once, for its author. |
 | Checks with no second reader | The test of a stay's restart with a mistake in its files, which was replaced, and the one of a watchtower's pledge. |
-| Short of their repeats | The tests of a stay's settings had 50 runs under load, but only about 38 with freezes. Several new tests of the driver, the wallet's patience and the pledge were never seen to fail. |
+| Short of their repeats | The tests of a stay's settings had 50 runs under load, but only about 38 with freezes. The driver's tests had two or three runs each after they began to fail on `not checked`, and `small_copies` ran out of time in one, at a load of 180. Several new tests of the driver, the wallet's patience and the pledge were never seen to fail. |
 | Leads from the last testers | `rekey --fee-key` does not refuse a guard's key. A joiner that runs through a rival amendment may still pledge. A watchtower's token and CA file are read at each connection, so losing them stalls a head after a stay. An upgrade's check cannot see a busy port. A returning member that pauses strikes its own sources out. A return has not met a full disk or pruned history on real processes. |
 | Other leads | `pledge` checks a key's reuse only at the tip. A payment with 128 payers scans 128 tags under the ledger's lock. Pauses in a stall may raise a group's patience to 64 s. A woken leader may refuse an order to stay at once. URLs with commas between them share one member's number, so a liar among them is not passed over. A firm that is lost just at an amendment's turn gets the wrong reason for the refused stay. |
 
