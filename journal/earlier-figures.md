@@ -1,8 +1,45 @@
 # Earlier figures
 
-These are the figures that 0.6.0 to 0.9.0 published, and those of an earlier build of 0.8.0. [Performance](../docs/performance.md) has today's, and the method.
+These are the figures that 0.6.0 to 0.9.0 published, and those of earlier builds of 0.8.0 and 0.11.0. [Performance](../docs/performance.md) has today's, and the method.
 Rows have 16 lone members, uneven traffic, 2 million entries and 20,000 transfers/s, unless they say otherwise. Waits are in ms, and each cell lists every run.
 *The floor* is a bare program, not in this repository, with the same messages and syncs and no signatures or state.
+
+## Early builds of 0.11.0 beside 0.9.0
+
+These are release builds on 32 virtual cores and one disk, and took turns under the newer one's driver. A star marks a run in which the host withheld a core or more.
+0.9.0 is `5eaf2407`. The other is `3142bc25`, or `f69f0aa0` for the main job without AVX-512 and the sixteen machines, or mostly `b40b1925` in the row marked †. [Their own entry](decisions/timings-of-0-10.md) has each load and each run.
+
+| Load | Measure | AVX-512 | Early 0.11.0 | 0.9.0 | The goal then |
+|---|---|---|---|---|---|
+| **The main job,** for 120 s | p50 | No | 12.0, 10.9, 11.1 | 10.2, 10.3, 10.5 | |
+| | p99 | No | 21.8, 19.4, 19.7 | 21.5, 23.7, 22.2 | |
+| | p99.9 | No | 28, 25, 28 | 34, 52, 37 | |
+| | The median second's p99 | No | 20.9, 18.4, 18.2 | 17.4, 17.6, 18.5 | 0.6 times: **missed** |
+| | Bytes written for each transfer | No | 813, 835, 830 | 1,354, 1,345, 1,338 | 900: met |
+| | CPU for each at each member, µs | No | 70, 69, 69 | 67, 67, 67 | |
+| | The most memory of a member, MiB | No | 373, 369, 369 | 359, 362, 361 | 512: met |
+| | p50 | Yes | 6.6, 23\*, 8.7\* | 18\*, 7.6\*, 9.4\* | |
+| | p99 | Yes | 212, 25,559\*, 1,058\* | 2,454\*, 353\*, 401\* | 8: **missed** |
+| | p99.9 | Yes | 576, 32,489\*, 1,924\* | 3,103\*, 628\*, 637\* | 15: **missed** |
+| | The median second's p99 | Yes | 11.6, 75\*, 27\* | 52\*, 15\*, 28\* | |
+| | Refusals | Yes | 0, 302,261\*, 0\* | 21,103\*, 0\*, 0\* | |
+| | Bytes written for each transfer | Yes | 983, 843\*, 864\* | 1,244\*, 1,407\*, 1,348\* | 900: **missed** once |
+| | The most memory of a member, MiB | Yes | 334, 701\*, 427\* | 418\*, 313\*, 338\* | 512: **missed** once |
+| 8 members, of which a slow one allows 46,000/s, offered twice and five times as much, and the drain, once each | Share saved: in the mean; in the worst second | No | 99%, 98%; 83%, 80% | | 90% throughout: **missed** in 5 of 35 s |
+| Three members of 8 cores, overloaded | Thousands saved a second | No | 309, 320, 315 | 319, 318, 303 | 1.35 times: **missed** |
+| [Sixteen machines](decisions/sixteen-machines.md) of 8 cores, overloaded | Thousands saved a second | Yes | 220\*, 93\*, 168\* | 116\*, 99\*, 120\* | 0.8 of a bare program's best, 272: **missed** twice |
+| Those, offered 135,000/s | p99, s | Yes | 6.4\*, 21\*, 20\* | | 0.5: **missed** |
+| One of 3 members is killed, five times in a run | The longest wait | No | 1,027, 1,007, 1,050 | | 700: **missed** |
+| The same with 10 million entries, three times | | No | 1,118, 1,132, 1,105 | | 1,500: met |
+| **Through a wallet:** lone orders at 1,000/s | p99; a bare transfer's | No | 8.5, 7.1, 6.6; 4.8, 4.5, 4.1 | 15, 47, 30; 4.7, 5.0, 5.1 | At most 5 more: met |
+| | The wallets' CPU for each, µs | No | 655, 624, 595 | 1,139, 1,137, 1,188 | A third: **missed** |
+| At 5,000/s | p99; a bare transfer's | No | 12.8, 9.3, 9.3; 7.9, 5.4, 5.1 | 74, 75, 81; 5.8, 6.0, 6.8 | At most 5 more: met |
+| | CPU | No | 251, 243, 239 | 428, 421, 452 | A third: **missed** |
+| A lone order behind 120,000: from its account; from sub-accounts | p99 | No | 89, 98, 97; 90, 99.5, 79 | 1,215; 3,373 | 100: met, narrowly |
+| Orders while customers read statements† | p99: before; meanwhile | No | 11.6, 13.0, 11.1; 17.7, 14.9, 15.5 | 978\*, 56, 44; 353\*, 35, 28 | Twice as long: met |
+
+The first build that ran the main job, [the baseline](baseline.md), took turns with those two. Its p50 was 40.2, 40.2 and 40.1, and its p99 68, 67 and 65.
+0.9.0's stages took these mean ms: `gather` 1.23 to 1.27, `votes` 0.23, `sync` 1.04 to 1.07, `run` 0.54 to 0.57, `sign` 0.61 to 0.62, and `step` 2.62 to 2.70.
 
 ## Release 0.8.0
 

@@ -69,3 +69,9 @@ No thread is busy for a third of the return any more. In all, the member took 11
 - A group's leader gets its pieces this way, but not its rounds: it could be deposed during a batch. A follower gets neither. A group seldom makes the head wait for this.
 - Wallets' links take no money, so in their traffic a round with any skipped transfer runs in full. That was not timed.
 - The link is the largest part. Only a younger certified checkpoint, or rounds without their signatures, would shorten it.
+
+## On a machine of its own
+
+Four members with 10 million entries carried 100,000 a second on 32 Zen 3 cores with no AVX-512. In turns, 0.10.0 stopped for 16.3, 18.6 and 15.1 s, and `c06e3374` for 3.2, 3.7 and 3.4.
+That driver [could understate a stop](sixteen-machines.md#the-stops). With the mended one, `74edf66e` stopped for 4.1, 3.9 and 3.8 s on another such machine. No audit found a violation.
+This change was not timed alone there, and links on one machine are no limit.

@@ -84,3 +84,21 @@ A host that withholds cores, or must first find the new memory, can still double
 A load still writes nothing, and trusts only what the log's checksums and the checkpoint's hashes vouch for. Each round's header must come out as logged, and each skipped transfer is still judged.
 `roots.rs` in the state's tests redoes long batches in which checkpoints fall due, and compares images and every read with a state that ran the rounds. It fails if a batch forgets what it has spent, or uses a slot twice.
 `heavy_rounds_are_read_from_the_disk_once` counts bytes.
+
+## Each change alone, on a machine of its own
+
+Release builds of `f376342e`, each without one change, took turns on 32 Zen 3 cores with no AVX-512. Three members of 8 cores were offered 260,000 a second, and one was killed at seconds 7, 13 and 19.
+Cells are the three stops in ms, and then the cores that the host withheld. No audit found a violation, though nine of the twelve runs had not saved a kill's backlog within 4.5 s.
+
+| Build | First run | Second | Third |
+|---|---|---|---|
+| All changes | 764, 1,093, 1,197; 0.9 | 807, 1,014, 792; 0.1 | 836, 1,031, 897; 0.0 |
+| Without the shorter rest, `8582a9b9` | 753, 1,415, 1,311; 1.3 | 844, 1,477, 1,216; 2.1 | 910, 1,428, 1,400; 0.0 |
+| Without batches, `5b0deefa` | 926, 1,217, 857; 0.3 | 924, 1,369, 1,233; 1.7 | 876, 1,096, 799; 0.0 |
+| Without shared stretches, `7615f491` | 834, 1,154, 810; 0.1 | 1,037, 1,147, 1,245; 2.6 | 809, 1,130, 888; 0.1 |
+
+**The shorter rest gains about 0.4 s** of the longest stop. Batches and shared stretches each gain about 0.1 s of the second stop, and nothing that shows in the third. That is near the noise.
+
+Offered 400,000 a second with no kill, the head saved 324, 335 and 296 thousand with the shorter rest, and 341, 304 and 326 without. So no cost to the rate is shown.
+It took 28.1, 27.5 and 29.6 µs a transfer for 26.5, 27.3 and 27.3, and wrote 737, 730 and 722 bytes for 687, 696 and 696.
+[Performance](../../docs/performance.md#figures) has all changes together beside 0.10.0.

@@ -184,3 +184,16 @@ With a fault at the busiest member in an overload of three times the peak, every
   So the peak itself is lower for such traffic.
 - Clients' transfers have forgeries among them, and peers' have none. Each has up to 512 others checked again.
 - A leader that wakes from a pause costs its group two slow seconds, in that one run. We guess that it passes its old backlog to the new leader, which checks each transfer again and looks it up in history.
+
+### The three changes alone, on a machine of their own
+
+Release builds of `f376342e`, with `691cb64e` and without, took turns on Zen 3 with no AVX-512. Three members of one core had their data in memory, and were overloaded for 5 s.
+Cells are thousands saved a second, until the backlog was nearly gone. The host withheld nothing, and every audit was clean.
+
+| Offered | With | Without |
+|---|---|---|
+| 47,000/s, in the last 6 of 8 s | 32.6, 41.5, 35.4 | 38.8, 33.6, 41.3 |
+| 81,000/s | 37.2, 33.5, 37.8 | 39.6, 34.2, 40.6 |
+| 204,000/s | 36.8, 42.3, 37.7 | 34.2, 36.3, 36.8 |
+
+**They gain 2 to 16% at five times the peak, and lost 2 to 7% at twice.** Runs of one build differ by as much, so neither is firm. Most of [the gain over 0.10.0](../../docs/performance.md#figures) is from earlier changes.

@@ -2,7 +2,7 @@
 
 These builds bore the number 0.10.0. The release of that number is `b6a8f960`, which has none of their changes.
 
-Each change of this release was timed by itself. This entry asks what they come to together. It has every run behind [the published table](../../docs/performance.md#figures), and then [an earlier comparison](#an-earlier-comparison).
+Each change of this release was timed by itself. This entry asks what they come to together. It has every run behind [their table](../earlier-figures.md#early-builds-of-0110-beside-090) and [the other loads](../../docs/performance.md#other-loads), and then [an earlier comparison](#an-earlier-comparison).
 
 **Orders through a wallet gained most. The main job writes two fifths less and has a shorter tail, but its median is longer. The peak of three members has not moved.**
 
