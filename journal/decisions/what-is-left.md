@@ -136,7 +136,7 @@ Many new tests were written with their fixes, and were not run without them. Eac
 | Clients | The libraries and the service still take turns, though less often. A command rewrites its list of ids, at 32 bytes for each that it has paid. | Read one reply while the next request is under way. | [long-files-of-orders](long-files-of-orders.md) |
 | Restarts and returns | On sixteen machines, a kill at the peak **misses its goal** by a fifth. With 10 million entries, a kill and an empty disk each met theirs in one run of two. | The rounds that were open, and the first seconds afterwards. A younger certified checkpoint. | [a-restart-at-the-peak](a-restart-at-the-peak.md), [a-quick-return](a-quick-return.md), [sixteen-machines](sixteen-machines.md#the-stops) |
 | Upgrades and amendments | An upgrade waits 0.4 to 0.9 s, in single runs. **On the clearing day an order waited up to 3.3 s for it.** A turn takes 0.05 s there. One departure in thirteen stood for 4.5 s as the machine was swamped, with no logs kept. | Repeat departures with `--logs`. Have all nodes pack at one time, [without waiting for a peer that calls nobody](handing-over-the-state.md#on-the-clearing-day). | [handing-over-the-state](handing-over-the-state.md), [amendments](amendments.md#on-the-clearing-day) |
-| Lone orders | Within 5 ms of a bare transfer at 1,000 and 5,000 a second, in three runs. The CPU is over half of 0.9.0's, and the aim was a third. | Orders on a stream, and fewer threads to wake. | [lone-orders](lone-orders.md) |
+| Lone orders | Within 5 ms of a bare transfer at 1,000 a second. At 5,000 that is **missed** in three runs of five, and the search for thefts has not been timed alone. The CPU is over half of 0.9.0's, and the aim was a third. | Orders on a stream, and fewer threads to wake. | [lone-orders](lone-orders.md) |
 | A late feed | It caught up in 5.3 to 9.9 s in three runs, which meets its goal. | Repeat it on the last commit. | [lone-orders](lone-orders.md#feeds) |
 | A wallet under load | From a million sub-accounts, 80,000 a second with AVX-512 in one short run, and 46,000 to 49,000 without. A book of 50 million ids keeps the rate of a million. | The engine's one thread. Find why a start takes 0.1 s in one run and 1.3 in another. | [a-wallet-under-a-heavy-load](a-wallet-under-a-heavy-load.md) |
 | The clearing day | **Both limits are missed.** Its first 140 s had a p99 of 1.4 s on one disk, from the upgrade, and 160 to 700 ms away from that. That is one run without AVX-512. Calm seconds may be 10 ms slower than before the packing. | Find out whether they are. Fewer bytes in history's index. A driver that puts wallets on several hosts. 0.9.0 beside it. | [packing-wallets-traffic](packing-wallets-traffic.md), [the-clearing-day](the-clearing-day.md) |
